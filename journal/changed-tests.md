@@ -583,3 +583,9 @@ Each old form was made to fail by the delay that is named, and the new form pass
 
 - The tests with a real Prometheus use the guide's config, with another job name.
 - `liars_hide_no_cable` was expected to fail. It is now part of `corrupting_cables_are_named`, with its planted error.
+## Full disks
+
+- `test_a_full_disk_stops_it_with_advice` demanded the exit that was the bug. `cluster/full_disk` demands that the daemon relays, says so, starts again and catches up.
+- `AFullDiskIsAnErrorAndLosesNothingDelivered` and `ALogWithNoLimitOnBytesIsNeverTrimmedForRoom` demanded that a start fails. They now demand that its first commit finds no room, and still that nothing is lost.
+- `test_only_an_old_order_gives_way_to_the_log` demanded that a start fails beside a young order. It now demands that the daemon runs, says that its disk is full, and keeps the order.
+- The rig of `SmallDisk` fails on a chore that finds no room, as it did when that was an error.

@@ -72,7 +72,7 @@ These figures are in MiB, for 16x16x16 with a controller at every hundredth node
 | the tallies: shards and votes | 12.8 | every lane of every source is full |
 | the children's cursors and pulls | 0.7 | every child in all four families has been sent 256 entries |
 | [MACs](../docs/design/seal-macs.md) | 0.1 | always |
-| [the log's index](../docs/reference/log-format.md#the-index) | 1.5 | the log holds 11,200,000 entries, and eight readers of each source are far behind. Each further 40 GiB of `retain_bytes` adds 0.2, so the sums stay within 64 up to 120 GiB. Beyond that, raise `segment_bytes` in proportion |
+| [the log's index](../docs/reference/log-format.md#a-segment) | 1.5 | the log holds 11,200,000 entries, and eight readers of each source are far behind. Each further 40 GiB of `retain_bytes` adds 0.2, so the sums stay within 64 up to 120 GiB. Beyond that, raise `segment_bytes` in proportion |
 | the log's backlog, newest entries and cache | 7.5 | there is any load: the cache takes what the other two leave |
 | the write buffer | 2 | the log has written 4 MiB |
 | links | 6.0 | no neighbour reads |

@@ -56,7 +56,9 @@ A `KnownIssue` test shows it with 12 MB of state on 20 MiB. With 20 MB of state 
 To give the margin all of the room would leave so little history that a node which is a moment behind could not catch up, so we left it.
 In none of those runs did the early trims give a prompt subscriber a gap.
 
+Since [a node waits for room](../waiting-for-room.md), such a disk holds deliveries up and stops no daemon, and the start below succeeds.
+
 If the disk has no free block, and every surplus segment *ends* with an unsaved value, a start has nothing that it may delete or cut, and fails. No value is lost. It takes
-another writer on the disk, or a log that an older version left. Free a little room, and start again. History that is not yet due has unsaved values too, and a reserve file would have to be as large as the files of a whole segment's values. A `KnownIssue` test in the same file shows it.
+another writer on the disk, or a log that an older version left. Free a little room, and start again. History that is not yet due has unsaved values too, and a reserve file would have to be as large as the files of a whole segment's values.
 
 We also let such a start delete the last spare, and cut a prepared segment down to its headers. In a log that had turned over, the start still failed with 5 to 13 unsaved values, as no spare was left: new segments use it up while the state holds back the trims that would yield another. So that change was dropped.

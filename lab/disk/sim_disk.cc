@@ -68,7 +68,7 @@ class SimDisk::SimFile final : public File {
       inode_->overwritten.emplace_back(at / kSectorBytes, std::move(sector));
       sector = make_sector(&bytes[at - offset], disk_.pool_);
     }
-    if (end < wanted) return fail("No space left on device");
+    if (end < wanted) return fail("cannot write: No space left on device");
     return {};
   }
 

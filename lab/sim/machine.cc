@@ -265,6 +265,7 @@ void Machine::lose_power() {
 
 void Machine::fail(const std::string& why) {
   clock_.trace("n{} stops: {}", id(), why);
+  if (says_lack_of_room(why)) ledger_.violate("n{} stops on a full disk: {}", id(), why);
   random_.one_in(2) ? lose_power() : kill();
   disk_.revive();
   schedule<&Machine::start>(clock_.now() + options_.restart_delay);
@@ -346,7 +347,7 @@ void Machine::set_tricks(uint64_t seed) {
 
 void Machine::repair() {
   disk_.revive();
-  disk_.set_capacity(std::nullopt);
+  fill_disk(std::nullopt);
   extra_sync_time_ = {};
   set_blob_disk_hung(false);
   set_costs(options_.costs);

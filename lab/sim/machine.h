@@ -81,6 +81,8 @@ class Machine final : public Host {
   SimDisk& damage_disk();
   void wipe_disk();
   void set_extra_sync_time(Duration extra) { extra_sync_time_ = extra; }
+  // Another program leaves the log and the large values this much room. Nothing: it has gone.
+  void fill_disk(std::optional<uint64_t> free_bytes);
   // The log goes on meanwhile.
   void set_blob_disk_hung(bool is_hung);
 

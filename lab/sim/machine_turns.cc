@@ -159,7 +159,13 @@ void Machine::finish_seal() {
 void Machine::run_commit() {
   if (process_->commit_due > clock_.now()) return;
   process_->commit_due = Time::max();
-  if (const Result<> ran = process_->commit->run(); !ran) return fail(ran.error());
+  const Result<> ran = process_->commit->run();
+  if (is_lack_of_room(ran)) {
+    process_->commit_due = process_->replica->note_full_disk(clock_.now());
+    schedule<&Machine::run_commit>(process_->commit_due);
+    return wake();
+  }
+  if (!ran) return fail(ran.error());
   schedule<&Machine::finish_commit>(clock_.now() + 5us);
 }
 

@@ -56,6 +56,11 @@ void Machine::tear_blobs() {
   }
 }
 
+void Machine::fill_disk(std::optional<uint64_t> free_bytes) {
+  disk_.set_capacity(free_bytes ? std::optional(disk_.used_bytes() + *free_bytes) : std::nullopt);
+  blob_disk_.capacity = free_bytes ? blob_disk_.used() + *free_bytes : blobs::MemoryDisk().capacity;
+}
+
 void Machine::set_blob_disk_hung(bool is_hung) {
   is_blob_disk_hung_ = is_hung;
   if (process_ && !blob_disk_.jobs.empty()) wake();

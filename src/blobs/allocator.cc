@@ -239,7 +239,8 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
            fmt::format("the disk has no room for a value of {:.1f} MiB: it has {:.1f} MiB free, "
                        "and {:.1f} MiB is all that is left of the half which large values may "
                        "take",
-                       in_mib(size), in_mib(outcome.free_bytes), in_mib(most)));
+                       in_mib(size), in_mib(outcome.free_bytes), in_mib(most)),
+           /*is_disk_full=*/outcome.free_bytes < log.margin_bytes);
   }
 }
 
@@ -279,9 +280,11 @@ void Allocator::review(uint64_t free_bytes) {
   if (store_.evict_next(BlobStore::Rival::kOtherFiles)) {
     review_at_ = {};
   } else if (is_short && unpromised) {
-    refuse(*unpromised, fmt::format("the disk has no room for a value of {:.1f} MiB: other files "
-                                    "have grown, and left {:.1f} MiB free",
-                                    in_mib(unpromised->ref.size), in_mib(free_bytes)));
+    refuse(*unpromised,
+           fmt::format("the disk has no room for a value of {:.1f} MiB: other files "
+                       "have grown, and left {:.1f} MiB free",
+                       in_mib(unpromised->ref.size), in_mib(free_bytes)),
+           /*is_disk_full=*/true);
     review_at_ = {};
   } else if (is_short && drop_lapsed()) {
     review_at_ = {};
@@ -312,9 +315,9 @@ void Allocator::note_shortage(bool is_short, uint64_t log_cap_bytes) {
   host_.cap_log(is_overdue ? 0 : shortage_->log_cap_bytes);
 }
 
-void Allocator::refuse(const BlobId& id, std::string reason) {
+void Allocator::refuse(const BlobId& id, std::string reason, bool is_disk_full) {
   cancel(id);
-  store_.refuse(id, std::move(reason));
+  store_.refuse(id, std::move(reason), is_disk_full);
 }
 
 }  // namespace toruscast::blobs

@@ -77,7 +77,7 @@ class Allocator {
   void review(uint64_t free_bytes);
   bool drop_lapsed();
   void note_shortage(bool is_short, uint64_t log_cap_bytes);
-  void refuse(const BlobId& id, std::string reason);
+  void refuse(const BlobId& id, std::string reason, bool is_disk_full = false);
 
   BlobStore& store_;
   BlobDisk& disk_;

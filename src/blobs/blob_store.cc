@@ -1,5 +1,6 @@
 #include "blobs/blob_store.h"
 
+#include "base/lack_of_room.h"
 #include "blobs/eviction_queue.h"
 #include "blobs/ticket.h"
 #include "wire/forced_jump.h"
@@ -329,7 +330,8 @@ void BlobStore::discard(BlobId id) {
   set_phase(id, Blob::kAbsent);
 }
 
-void BlobStore::refuse(const BlobId& id, std::string reason) {
+void BlobStore::refuse(const BlobId& id, std::string reason, bool is_disk_full) {
+  blobs_.at(id).is_disk_full = is_disk_full || says_lack_of_room(reason);
   blobs_.at(id).refusal = std::move(reason);
   ++version_;
   discard(id);

@@ -96,6 +96,8 @@ struct Blob {
   Time wanted_until = Time::min();  // by a neighbour
   // Why the disk cannot take it, if the last try has shown that.
   std::string refusal;
+  // The refusal says nothing of this blob, since the disk has room for none. Readers wait for it.
+  bool is_disk_full = false;
 
   void keep_until(Time time) { young_until = owed_until = time; }
   bool is_named() const { return last_seq > Seq(); }
@@ -150,7 +152,7 @@ class BlobStore {
   // Deletes the files. The blob is fetched again if it is still wanted.
   void discard(BlobId id);
   // The same, because the disk cannot take it.
-  void refuse(const BlobId& id, std::string reason);
+  void refuse(const BlobId& id, std::string reason, bool is_disk_full = false);
   // The disk may have room for it now.
   void forget_refusal(const BlobId& id);
   // Whether the blob is stored, and in the same files as when it had that `stored_version`.

@@ -111,7 +111,9 @@ Judgement judge_node(const NodeStatus& node, const CheckOptions& options) {
   if (status.at("state") != "ready" && status.at("state") != "catching-up") {
     judgement.worsen(kCritical, state);
   }
-  if (const Json& log = status.at("log"); log.at("disk_hangs") == true) {
+  if (const Json& log = status.at("log"); log.value("disk_full", false)) {
+    judgement.worsen(kCritical, "the disk is full: free some space");
+  } else if (log.at("disk_hangs") == true) {
     judgement.worsen(kCritical, "the disk has hung for " + roughly(log.at("disk_wait_ms")));
   }
   const QuorumStatus quorum(node);

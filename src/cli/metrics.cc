@@ -42,6 +42,7 @@ constexpr Field kOfNode[] = {
     {"delivered_bytes_total", "/payload_bytes_delivered", "Payload added to the log."},
     {"log_disk_bytes", "/log/disk_bytes", "Size of the log."},
     {"log_limited_by_disk", "/log/limited_by_disk", "1 if the disk is too small for retain_bytes."},
+    {"disk_full", "/log/disk_full", "1 while a write finds no room on the disk."},
     {"disk_wait_seconds", "/log/disk_wait_ms", "How long a write has waited for the disk.", 0.001},
     {"log_has_holes", "/log/has_holes", "1 while damage to the log is not yet repaired."},
     {"log_damaged_entries_total", "/log/damaged_entries",

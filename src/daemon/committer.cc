@@ -57,6 +57,7 @@ bool Committer::begin(Priority priority) {
 Result<bool> Committer::proceed() {
   while (true) {
     if (state_ == State::kReturned) TRY(finish_call());
+    if (state_ == State::kWithoutRoom && steady_clock::now() >= retry_at_) state_ = State::kBegun;
     if (state_ != State::kBegun && (state_ != State::kInKernel || !write_.done())) return true;
     state_ = State::kInCall;
     const bool will_block = !overwrite_ && !is_disk_quick();
@@ -74,6 +75,7 @@ Result<> Committer::drain() {
   for (begin(Priority::kUsual); state_ != State::kIdle; begin(Priority::kUsual)) {
     call();
     TRY(finish_call());
+    if (state_ == State::kWithoutRoom) break;  // Nobody has been promised what is left.
   }
   return {};
 }
@@ -95,6 +97,12 @@ void Committer::call() {
 
 // A failed sync is never retried: the kernel may have dropped the pages, and would report success.
 Result<> Committer::finish_call() {
+  if (is_lack_of_room(outcome_)) {
+    state_ = State::kWithoutRoom;
+    overwrite_ = nullptr;
+    retry_at_ = core_.replica().note_full_disk(ended_);
+    return {};
+  }
   if (!outcome_) return fail("stopping, because the log cannot be written: {}", outcome_.error());
   state_ = is_in_kernel_ ? State::kInKernel : State::kIdle;
   if (is_in_kernel_) return {};

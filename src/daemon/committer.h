@@ -9,7 +9,7 @@ namespace toruscast {
 // Runs the log's commits, one at a time: what arrives meanwhile makes up the next. The thread that
 // has the loop makes every call itself, and the standby takes the loop over from a call that is
 // slow. A commit is one call that blocks until the sync, or two quick ones around an asynchronous
-// write.
+// write. One that finds no room is run again until it does.
 class Committer {
  public:
   // Whether the end of a commit wakes the loop from a rest.
@@ -27,12 +27,14 @@ class Committer {
   // Takes the commit as far as it goes without holding up the loop. False if this thread has lost
   // the loop.
   Result<bool> proceed();
-  // Commits until the log has nothing more to write, and waits for that. Call it only once the
-  // standby has finished.
+  // When proceed() has a commit to run again.
+  Time retry_at() const { return state_ == State::kWithoutRoom ? retry_at_ : Time::max(); }
+  // Commits until the log has nothing more to write or the disk is full, and waits for that. Call
+  // it only once the standby has finished.
   Result<> drain();
 
  private:
-  enum class State { kIdle, kBegun, kInCall, kReturned, kInKernel };
+  enum class State { kIdle, kBegun, kInCall, kReturned, kInKernel, kWithoutRoom };
 
   void call();
   Result<> finish_call();
@@ -43,7 +45,8 @@ class Committer {
   Standby& standby_;
   Fd returned_;  // an eventfd, for a call whose thread has lost the loop
   State state_ = State::kIdle;
-  Lsn covered_;         // by the last commit that began
+  Lsn covered_;  // by the last commit that began
+  Time retry_at_;
   Duration typical_{};  // the recent mean of the commits' durations
 
   // The commit under way. In kInCall, these belong to the thread that makes the call.

@@ -192,7 +192,7 @@ class Daemon {
     news_.report(core_.replica(), now);
     const Time watchdog = supervisor_.step(core_.replica(), now);
     if (core_.replica().has_new_damage()) wake_ = now;  // so that its repair begins at once
-    wake_ = std::min({wake_, clients, watchdog, now + kLongestSleep});
+    wake_ = std::min({wake_, clients, watchdog, committer_.retry_at(), now + kLongestSleep});
     return {};
   }
 

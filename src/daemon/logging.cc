@@ -65,6 +65,11 @@ void StateNews::report(const Replica& node, Time now) {
   if (std::exchange(state_, status.state) != status.state) {
     spdlog::info("{}", status.headline());
   }
+  if (const bool is_full = node.is_disk_full(now);
+      std::exchange(was_disk_full_, is_full) != is_full) {
+    is_full ? spdlog::error("the disk is full: free some space. Until then this node only relays")
+            : spdlog::info("the disk has room again");
+  }
   for (const SourceStatus& source : status.sources) {
     if (source.alarm.empty() || !alarmed_.insert(source.source).second) continue;
     spdlog::error("alarm on source {}: {}", source.source, source.alarm);

@@ -25,6 +25,7 @@ class StateNews {
   Time next_look_{};
   std::optional<State> state_;
   std::set<Source> alarmed_;
+  bool was_disk_full_ = false;
 };
 
 }  // namespace toruscast

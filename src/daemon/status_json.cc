@@ -391,6 +391,7 @@ std::string status_json(const Core& core, Time now) {
                        {"log",
                         {{"disk_bytes", core.log().disk_bytes()},
                          {"limited_by_disk", core.log().is_limited_by_disk()},
+                         {"disk_full", core.replica().is_disk_full(now)},
                          {"volatile", core.has_volatile_log()},
                          {"disk_wait_ms", status.disk_wait / 1ms},
                          {"disk_hangs", status.disk_hangs()},

@@ -23,12 +23,28 @@ Result<> with_advice(Result<> written) {
 
 struct SegmentedLog::PlannedCommit final : Commit, Overwrite {
   Result<> run() override {
-    TRY(with_advice(writer->append(batch, grow_to_bytes, is_cached)));
+    TRY(with_advice(first ? write_first() : writer->append(batch, grow_to_bytes, is_cached)));
     return confirm();
+  }
+
+  // Nothing waits yet, so a new segment's opening is synced before its file gets a name, and cannot
+  // be torn. Each step is done only once, however often a later one lacks room.
+  Result<> write_first() {
+    auto& [manager, header, file, is_named, may_keep_spare] = *first;
+    if (!file) {
+      TRY(manager->take_file(header).map([this](SegmentFile taken) { first->file = taken; }));
+      writer->begin(*file);
+    }
+    TRY(writer->append(batch));
+    if (!is_named) TRY(manager->install(header.number));
+    is_named = true;
+    TRY(manager->close_before(header.number));
+    return manager->tidy(header, may_keep_spare);
   }
 
   // A write that lengthens a file cannot be asynchronous, so it makes room for its successors.
   Overwrite* as_overwrite() override {
+    if (first) return nullptr;
     if (!is_cached && writer->only_overwrites(batch)) return this;
     grow_to_bytes = std::min(batch.end() + kGrowthStepBytes, longest_file_bytes);
     return nullptr;
@@ -44,6 +60,16 @@ struct SegmentedLog::PlannedCommit final : Commit, Overwrite {
     return {};
   }
 
+  // What a start does to the directory round its first group.
+  struct First {
+    std::shared_ptr<SegmentManager> manager;
+    SegmentHeader header;
+    std::optional<SegmentFile> file;
+    bool is_named = false;
+    bool may_keep_spare = true;
+  };
+
+  std::optional<First> first;
   std::shared_ptr<SegmentWriter> writer;
   bool begins_segment = false;
   bool is_cached = false;
@@ -61,14 +87,11 @@ struct SegmentedLog::PlannedChore final : Commit {
   Result<> run() override {
     if (to_tidy) TRY(with_advice(manager->tidy(*to_tidy, may_keep_spare)));
     TRY(with_advice(manager->remove(to_remove)));
-    TRY(with_advice(manager->discard_spares(spare_bytes_to_free)));
-    if (old_ids) TRY(with_advice(old_ids->job.run(*disk)));
-    if (ids) TRY(with_advice(ids->write(*disk)));
-    if (to_prepare) {
-      const auto keep = [this](std::optional<SegmentFile> file) { prepared = std::move(file); };
-      TRY(with_advice(manager->prepare(*to_prepare).map(keep)));
-      free_bytes = disk->free_bytes();
-    }
+    TRY(with_advice(frees_all_spares ? manager->discard_all_spares()
+                                     : manager->discard_spares(spare_bytes_to_free)));
+    const Result<> written = write();
+    lacks_room = is_lack_of_room(written);
+    if (!lacks_room) TRY(with_advice(written));
     for (const SegmentNumber number : to_evict) {
       if (const auto file = open_segment(*disk, number)) (*file)->evict(0, 0);
     }
@@ -77,6 +100,20 @@ struct SegmentedLog::PlannedChore final : Commit {
     succeeded = true;
     return {};
   }
+
+  Result<> write() {
+    if (old_ids) TRY(old_ids->job.run(*disk));
+    has_archived = true;
+    if (ids) TRY(ids->write(*disk));
+    has_saved_ids = true;
+    if (!to_prepare) return {};
+    const auto keep = [this](std::optional<SegmentFile> file) { prepared = std::move(file); };
+    TRY(manager->prepare(*to_prepare).map(keep));
+    free_bytes = disk->free_bytes();
+    return {};
+  }
+
+  bool has_lacked_room() const override { return lacks_room; }
 
   std::shared_ptr<SegmentManager> manager;
   Disk* disk = nullptr;
@@ -93,6 +130,10 @@ struct SegmentedLog::PlannedChore final : Commit {
   std::shared_ptr<SegmentAudit> audit;
   bool makes_buffer = false;
   std::optional<BlockBuffer> buffer;
+  bool frees_all_spares = false;
+  bool has_archived = false;
+  bool has_saved_ids = false;
+  bool lacks_room = false;
   bool succeeded = false;
 };
 
@@ -105,21 +146,29 @@ Result<> SegmentedLog::start(const Listing& listing, const std::optional<Segment
   const bool is_full = is_disk_full();
   if (is_full) TRY(with_advice(save_state_of_surplus(own_now)));
   const auto last = resumable ? file_to_resume(*resumable, own_now) : std::nullopt;
-  TRY(with_advice(last ? resume_segment(*last) : begin_first_segment(own_now, is_full)));
-  note_durable({last_number_, pending_.start()});
+  if (is_full && !last) TRY(with_advice(make_room_for_opening(own_now)));
+  std::unique_ptr<PlannedCommit> first = plan_first_commit(own_now, is_full, last);
+  note_durable({last_number_, first->batch.start()});
   for (auto& [source, stream] : streams_) stream.delivered = stream.frontier();
-  grown_bytes_ = writer_->grown_bytes();
   kept_bytes_ = manager_->bytes();
   choose_segment_end();
   scrubber_.start(own_now);
+  TRY(run_or_postpone(std::move(first)));
 
   // Damage may have taken pages of the index, and their slots must leave memory before it is
   // needed.
   for (const auto& [source, stream] : streams_) page_out_index(source);
-  if (pages_out_.empty()) return {};
-  std::unique_ptr<Commit> commit = begin_commit(now);
-  TRY(commit->run());
-  finish_commit(std::move(commit));
+  if (postponed_ || pages_out_.empty()) return {};
+  return run_or_postpone(begin_commit(now));
+}
+
+// What a start writes follows from what it has read, so the node need not wait for that.
+Result<> SegmentedLog::run_or_postpone(std::unique_ptr<Commit> commit) {
+  const Result<> ran = commit->run();
+  if (ran) finish_commit(std::move(commit));
+  if (!is_lack_of_room(ran)) return ran;
+  static_cast<PlannedCommit&>(*commit).written = ++written_;
+  postponed_ = std::move(commit);
   return {};
 }
 
@@ -129,7 +178,8 @@ Result<> SegmentedLog::prepare_directory(const Listing& listing, WallTime now) {
   note_free_bytes(disk_.free_bytes(), manager_->bytes());
   TRY(manager_->discard_spares(spare_bytes_to_free(manager_->bytes())));
   const uint64_t usable = room_bytes_ ? retention_.usable_bytes(*room_bytes_) : UINT64_MAX;
-  TRY(manager_->write_spares(std::min(options_.limits.spare_bytes, usable)));
+  const Result<> spared = manager_->write_spares(std::min(options_.limits.spare_bytes, usable));
+  if (!is_lack_of_room(spared)) TRY(spared);
   // A disk that is too full for this must still be trimmed. The first chore then tries again.
   if (retention_.surplus(segments_, now) > 0) {
     ids_.archive(disk_);
@@ -153,6 +203,7 @@ uint64_t SegmentedLog::spare_bytes_to_free(uint64_t own_bytes) const {
 
 void SegmentedLog::note_other_files(uint64_t free_bytes, WallTime now) {
   note_free_bytes(free_bytes, disk_bytes());
+  note_dispensable();
   if (!retention_.exceeds_disk_limit(disk_bytes())) return;
   if (plan_early_trim(clock_.from_callers(now))) return;
   if (unproven_) {
@@ -197,7 +248,7 @@ std::optional<SegmentFile> SegmentedLog::file_to_resume(const SegmentHeader& hea
 
 // The first group proves to later starts that those before it were whole. Like an opening it is a
 // checkpoint, unless entries are staged: outside an opening, a torn write could part those from it.
-Result<> SegmentedLog::resume_segment(const SegmentFile& last) {
+void SegmentedLog::resume_segment(const SegmentFile& last) {
   opening_bytes_ = last.header.opening_bytes;
   began_ = last.header.began;
   last_file_ = last;
@@ -206,30 +257,33 @@ Result<> SegmentedLog::resume_segment(const SegmentFile& last) {
   const bool has_staged =
       std::ranges::any_of(streams_, [](const auto& each) { return !each.second.staged().empty(); });
   pending_.add(has_staged ? Record{RecordType::kSeal} : checkpoint_record(checkpoint()));
-  TRY(writer_->append(cut_batch()));
-  TRY(manager_->close_before(last.header.number));
-  return manager_->tidy(last.header, /*may_keep_spare=*/true);
 }
 
-// Nothing waits yet, so this opening is synced before its file gets a name, and cannot be torn.
-Result<> SegmentedLog::begin_first_segment(WallTime now, bool is_full) {
-  if (is_full) TRY(make_room_for_opening(now));
-  SegmentHeader header = next_header(now);
-  plan_opening(header, now, /*may_defer_trim=*/!is_full);
-  auto file = manager_->take_file(header);
-  TRY(file);
-  last_file_ = *file;
-  writer_->begin(std::move(*file));
-  TRY(writer_->append(cut_batch()));
-  TRY(manager_->install(header.number));
-  carried_.clear();
-  return manager_->tidy(header, !has_deferred_trim_);
+std::unique_ptr<SegmentedLog::PlannedCommit> SegmentedLog::plan_first_commit(
+    WallTime now, bool is_full, const std::optional<SegmentFile>& last) {
+  SegmentHeader header = last ? last->header : next_header(now);
+  last ? resume_segment(*last) : plan_opening(header, now, /*may_defer_trim=*/!is_full);
+  std::unique_ptr<PlannedCommit> commit = cut_commit();
+  commit->first = {manager_, header, last, last.has_value(), !has_deferred_trim_};
+  is_starting_ = true;
+  return commit;
+}
+
+std::unique_ptr<SegmentedLog::PlannedCommit> SegmentedLog::cut_commit() {
+  auto commit = std::make_unique<PlannedCommit>();
+  commit->writer = writer_;
+  commit->written = written_;
+  commit->segment = last_number_;
+  commit->batch = cut_batch();
+  committing_ = true;
+  return commit;
 }
 
 void SegmentedLog::note_durable(Location end) {
   durable_end_ = end;
   cache_.set_durable(end);
   reader_.set_durable_end(end);
+  std::erase_if(carried_, [&](const auto& each) { return each.second < end; });
   for (; !pages_out_.empty() && pages_out_.front().page < end; pages_out_.pop_front()) {
     const auto& [source, first, page] = pages_out_.front();
     streams_[source].held().note_durable(first, page);
@@ -251,18 +305,15 @@ bool SegmentedLog::is_roll_due(WallTime now) const {
 std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
   now = clock_.from_callers(now);
   reader_.note_turn(now, committed_bytes_);
-  if (committing_ || !writer_) return nullptr;
+  if (committing_ || !writer_) return std::move(postponed_);
+  if (committed_bytes_ >= next_dispensable_check_) note_dispensable();
   note_wait_for_state(now);
   rewrite_piece();
   if (!gather_batch(now)) return nullptr;
-  auto commit = std::make_unique<PlannedCommit>();
-  commit->writer = writer_;
-  commit->written = written_;
+  std::unique_ptr<PlannedCommit> commit = cut_commit();
   commit->begins_segment = unopened_.has_value();
   if (unopened_) writer_->begin(*std::exchange(unopened_, {}));
   if (huge_buffer_) writer_->set_buffer(*std::exchange(huge_buffer_, {}));
-  commit->segment = last_number_;
-  commit->batch = cut_batch();
   if (committed_bytes_ > kBusyLogBytes) commit->longest_file_bytes = retention_.segment_bytes();
   for (const Source source : backlog_.begin_commit()) {
     const LoggedStream& moved = stream(source);
@@ -272,7 +323,6 @@ std::unique_ptr<Commit> SegmentedLog::begin_commit(WallTime now) {
   reader_.give_way(in_flight_bytes_ > CommitCaching::kSlowCommitBytes);
   caching_.note_reads(reader_.reads(), now);
   commit->is_cached = caching_.should_cache(in_flight_bytes_, now);
-  committing_ = true;
   commit_began_ = now;
   choose_segment_end();
   if (prepared_ && (retention_.is_full(segments_.back(), opening_bytes_, in_flight_bytes_) ||
@@ -335,36 +385,43 @@ void SegmentedLog::finish_commit(std::unique_ptr<Commit> commit) {
   note_durable({finished.segment, finished.batch.end()});
   if (finished.is_cached) caching_.note_cached(finished.segment);
   finish_restorations();
-  if (finished.begins_segment) {
-    carried_.clear();
-  } else if (unproven_ && !unopened_) {
-    untidy_ = std::exchange(unproven_, {});
+  if (!finished.begins_segment && unproven_ && !unopened_) untidy_ = std::exchange(unproven_, {});
+  if (next_dispensable_ && next_dispensable_->second <= durable_)
+    dispensable_before_ = std::exchange(next_dispensable_, {})->first;
+  if (std::exchange(is_starting_, false)) {
+    last_file_ = finished.first->file;
+    kept_bytes_ = manager_->bytes();
   }
   grown_bytes_ = writer_->grown_bytes();
   committed_bytes_ += std::exchange(in_flight_bytes_, 0);
   backlog_.finish_commit();
   shrink_cache();
   committing_ = false;
+  if (finished.first) choose_segment_end();
 }
 
 std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
-  if (!manager_ || doing_chore_) return nullptr;
+  if (!manager_ || doing_chore_ || is_starting_) return nullptr;
   now = clock_.from_callers(now);
   reader_.note_turn(now, committed_bytes_);
   // Until a later group follows it, recovery may take the opening for torn and go back to the
   // segments before it. So they stay as they are, and no file follows it.
   const bool wants_next =
       !unproven_ && !prepared_ && (retention_.is_well_filled(segments_.back()) || is_roll_due(now));
+  const bool is_forced = std::exchange(wants_forced_trim_, false);
+  std::set<SegmentNumber> to_remove = take_early_trim(now);
+  if (is_forced && to_remove.empty()) to_remove = take_forced_trim(now);
   if (!ids_.is_saving()) {
-    ids_.begin_saving(wants_next ? last_to_save_ids_of(now) : std::nullopt);
+    const auto removed = to_remove.empty() ? std::nullopt : std::optional(*to_remove.rbegin());
+    ids_.begin_saving(std::max(removed, wants_next ? last_to_save_ids_of(now) : std::nullopt));
     saving_for_trim_ = wants_next;
   }
-  std::set<SegmentNumber> to_remove = take_early_trim(now);
+  const bool frees_spares = is_forced && manager_->has_spares();
   const uint64_t to_free = spare_bytes_to_free(disk_bytes());
   std::vector<SegmentNumber> to_evict = take_unneeded_in_cache(now);
   auto old_ids = ids_.take_archive_job([this](Source source) { return floor(source); });
   const bool is_idle = !untidy_ && !old_ids && !wants_next && !ids_.is_saving() &&
-                       to_remove.empty() && to_evict.empty() && to_free == 0;
+                       to_remove.empty() && to_evict.empty() && to_free == 0 && !frees_spares;
   scrubber_.note_commits(committed_bytes_,
                          committing_ ? std::optional(commit_began_) : std::nullopt, now);
   auto audit = is_idle ? scrubber_.begin_slice(segments_, durable_end_, now) : nullptr;
@@ -381,6 +438,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   chore->to_remove = std::move(to_remove);
   chore->to_evict = std::move(to_evict);
   chore->spare_bytes_to_free = to_free;
+  chore->frees_all_spares = frees_spares;
   // The ids come first, or they would hold up the trim with which the next segment opens.
   if (wants_next && saving_for_trim_ && !ids_.is_saving()) {
     chore->to_prepare = next_header(now);
@@ -406,8 +464,9 @@ std::vector<SegmentNumber> SegmentedLog::take_unneeded_in_cache(WallTime now) {
 void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {
   auto& finished = static_cast<PlannedChore&>(*chore);
   INVARIANT(doing_chore_ && finished.manager == manager_ && finished.succeeded);
-  if (finished.old_ids) ids_.finish_archive_job(*finished.old_ids);
-  if (finished.ids) ids_.finish_piece(*finished.ids, true);
+  if (finished.old_ids && finished.has_archived) ids_.finish_archive_job(*finished.old_ids);
+  if (finished.ids)
+    finished.has_saved_ids ? ids_.finish_piece(*finished.ids, true) : ids_.put_off(*finished.ids);
   if (finished.audit) {
     scrubber_.finish_slice();
     if (finished.audit->is_complete()) apply_audit(*finished.audit);
@@ -415,7 +474,8 @@ void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {
   if (finished.buffer) huge_buffer_ = std::move(finished.buffer);
   if (finished.prepared) prepared_ = std::move(finished.prepared);
   kept_bytes_ = manager_->bytes();
-  if (finished.to_prepare) note_free_bytes(finished.free_bytes, disk_bytes());
+  if (finished.to_prepare && !finished.lacks_room)
+    note_free_bytes(finished.free_bytes, disk_bytes());
   doing_chore_ = false;
 }
 

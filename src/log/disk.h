@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/lack_of_room.h"
 #include "base/result.h"
 
 namespace toruscast {

@@ -283,4 +283,11 @@ void IdSnapshots::finish_piece(const Piece& piece, bool succeeded) {
   tracked.only_in_memory |= !succeeded;
 }
 
+void IdSnapshots::put_off(const Piece& piece) {
+  Tracked& tracked = tracked_.at(piece.source);
+  const SegmentNumber from = tracked.saving_from.value_or(kNoSegment);
+  if (from < tracked.unsaved_from.value_or(kNoSegment)) tracked.unsaved_from = from;
+  finish_piece(piece, /*succeeded=*/false);
+}
+
 }  // namespace toruscast

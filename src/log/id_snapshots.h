@@ -68,6 +68,8 @@ class IdSnapshots {
   Piece take_piece();
   // After a failure that history is chosen again next time, and meanwhile it holds no segment back.
   void finish_piece(const Piece& piece, bool succeeded);
+  // Like a failure, but needs() goes on holding the segments that have those ids.
+  void put_off(const Piece& piece);
 
  private:
   struct Tracked {

@@ -96,8 +96,9 @@ Result<> Log::found(Disk& disk, const ClusterId& cluster, NodeId self, WallTime 
   if (!listing->segments.empty()) {
     return fail("the data directory already holds a log: a new cluster needs an empty one");
   }
-  TRY(open(disk, {.cluster = cluster, .self = self}, now));
-  return {};
+  const auto log = open(disk, {.cluster = cluster, .self = self}, now);
+  TRY(log);
+  return (*log)->written() == (*log)->durable() ? Result<>() : (*log)->begin_commit(now)->run();
 }
 
 Result<std::unique_ptr<Log>> Log::open(Disk& disk, LogOptions options, WallTime now) {

@@ -123,6 +123,8 @@ class Commit {
   virtual Result<> run() = 0;
   // An alternative to run(). Null unless the disk's whole work is one write to allocated blocks.
   virtual Overwrite* as_overwrite() { return nullptr; }
+  // A chore does not fail on a full disk. It leaves the rest of its work to a later one.
+  virtual bool has_lacked_room() const { return false; }
 };
 
 // Tells the operator what to do about a write that has failed.
@@ -171,7 +173,8 @@ class Log : public Store {
  public:
   // Writes the first-boot record, which tells a new cluster's disk from a lost one.
   static Result<> found(Disk& disk, const ClusterId& cluster, NodeId self, WallTime now);
-  // Recovers. All that the log then holds is durable.
+  // Recovers. All that the log then holds is durable. If the disk has no room for the start's own
+  // write, that is the first commit.
   static Result<std::unique_ptr<Log>> open(Disk& disk, LogOptions options, WallTime now);
   // Scans the whole log. Changes nothing, and needs no config.
   static Result<std::unique_ptr<Log>> inspect(Disk& disk);
@@ -183,7 +186,8 @@ class Log : public Store {
   // All that waits to be written, as one group with one sync. Null if there is nothing, or while a
   // commit is under way. Call it at least once a second, for retention by age.
   virtual std::unique_ptr<Commit> begin_commit(WallTime now) = 0;
-  // The commit ran without error. After an error the log must not be used again.
+  // The commit ran without error. One that found no room may be run again. After any other error
+  // the log must not be used again.
   virtual void finish_commit(std::unique_ptr<Commit> commit) = 0;
   // Of the commit that was finished last.
   virtual const Delivery& last_delivery() const = 0;
@@ -237,9 +241,12 @@ class Log : public Store {
   // Whether keep_from() holds back the next trim. All sources are congested() meanwhile, so the
   // state should be saved at once.
   virtual bool waits_for_state() const = 0;
-  // Other files have been written beside the log, and this much was then free. If that leaves the
-  // log too large for its disk, it trims early, and no more should be written until it has.
+  // The disk has been measured, and this much was free. If other files have left
+  // the log too large for it, the log trims early, and no more should be written until it has.
   virtual void note_other_files(uint64_t free_bytes, WallTime now) = 0;
+  // A write has found no room. The next chore gives up the oldest history that can be spared, which
+  // takes no commit.
+  virtual void note_full_disk() = 0;
   virtual bool is_making_room() const = 0;
   // For a disk on which room is about to be made. All sources are congested() while the files and
   // the backlog come to more than this.

@@ -31,13 +31,11 @@ void SegmentedLog::plan_opening(SegmentHeader& header, WallTime now, bool may_de
   last_number_ = header.number;
   pending_ = WriteBatch(0);
 
-  carried_ = trim(now, may_defer_trim);
+  const std::vector<EntryPtr> carried = trim(now, may_defer_trim);
   add_summary(header);
   record_age_of_copies();
   // Before the checkpoint, which tells by itself whether damage to these took a newest entry.
-  for (const EntryPtr& entry : carried_) {
-    streams_[entry->source()].hold(EntryLabel::of(*entry), place(decided_record(entry)));
-  }
+  for (const EntryPtr& entry : carried) carry(entry);
   add_checkpoint();
   advance_scan_from();
   header.scan_from = scan_from_;
@@ -204,6 +202,12 @@ std::vector<EntryPtr> SegmentedLog::forget_oldest(size_t count) {
     if (stream.trim(first_kept)) carried.push_back(stream.newest());
   }
   return carried;
+}
+
+void SegmentedLog::carry(const EntryPtr& entry) {
+  const Location location = place(decided_record(entry));
+  streams_[entry->source()].hold(EntryLabel::of(*entry), location);
+  carried_.emplace_back(entry, location);
 }
 
 // How many of the oldest segments can go as they do at a start on a full disk, with a mark and no

@@ -63,6 +63,11 @@ Result<> SegmentManager::discard_spares(uint64_t bytes) {
   return {};
 }
 
+Result<> SegmentManager::discard_all_spares() {
+  for (; !spares_.empty(); spares_.pop_back()) TRY(discard(spare_name(spares_.back())));
+  return {};
+}
+
 Result<SegmentFile> SegmentManager::take_file(const SegmentHeader& header) {
   const bool is_new = spares_.empty();
   taken_ = spare_name(is_new ? ++last_spare_number_ : spares_.back());
@@ -114,7 +119,11 @@ Result<std::optional<SegmentFile>> SegmentManager::prepare(const SegmentHeader& 
   const std::span<uint8_t> blocks = buffer.take(2 * kBlockBytes);
   std::ranges::fill(blocks, 0);
   encode_headers(header, blocks);
-  TRY(next->file->write(0, blocks));
+  const auto give_up = [&](const Result<>& failed) {
+    if (disk_.remove(taken_)) bytes_ -= next->bytes;
+    return tl::unexpected(failed.error());
+  };
+  if (const Result<> written = next->file->write(0, blocks); !written) return give_up(written);
   TRY(next->file->sync());
   if (next->bytes < blocks.size()) {
     bytes_ += blocks.size() - next->bytes;
@@ -126,6 +135,7 @@ Result<std::optional<SegmentFile>> SegmentManager::prepare(const SegmentHeader& 
     bytes_ -= next->bytes;
     return std::nullopt;
   }
+  if (is_lack_of_room(installed)) return give_up(installed);
   TRY(installed);
   return *next;
 }
@@ -197,10 +207,12 @@ Result<> SegmentManager::retire(const std::string& name) {
   const uint64_t bytes = size_of(name).value_or(0);
   const bool worth_keeping = bytes >= segment_bytes_ / 2 && bytes <= 2 * segment_bytes_;
   if (!spares_.empty() || !worth_keeping) return discard(name);
-  spares_.push_back(++last_spare_number_);
+  const Result<> renamed = disk_.rename(name, spare_name(++last_spare_number_));
+  if (is_lack_of_room(renamed)) return discard(name);
+  spares_.push_back(last_spare_number_);
   known_bytes_.erase(name);
   known_bytes_[spare_name(last_spare_number_)] = bytes;
-  return unless_gone(name, disk_.rename(name, spare_name(last_spare_number_)));
+  return unless_gone(name, renamed);
 }
 
 Result<> SegmentManager::discard(const std::string& name) {

@@ -16,6 +16,8 @@ class SegmentManager {
   Result<> write_spares(uint64_t total_bytes);
   // Deletes spares until this much is freed, or only one is left.
   Result<> discard_spares(uint64_t bytes);
+  Result<> discard_all_spares();
+  bool has_spares() const { return !spares_.empty(); }
   bool has_several_spares() const { return spares_.size() > 1; }
 
   // A spare or a new file, for the segment with this header. It has no such name yet.
@@ -25,7 +27,7 @@ class SegmentManager {
   // The last step of that, which a crash may have undone.
   Result<> close_before(SegmentNumber number);
   // take_file() and install(), with nothing but the header in the file. Nothing if somebody removed
-  // the file meanwhile.
+  // the file meanwhile. After a lack of room it may be called again.
   Result<std::optional<SegmentFile>> prepare(const SegmentHeader& header);
   // Once this segment's opening is safe: trims, and frees the room that the one before left unused.
   Result<> tidy(const SegmentHeader& header, bool may_keep_spare);

@@ -120,7 +120,7 @@ SegmentedLog::Place SegmentedLog::find(Source source, Index index) const {
   if (from.newest() && from.newest()->index() == index) return {from.newest()};
   if (EntryPtr cached = cache_.find(source, index)) return {std::move(cached)};
   if (!from.held().holds(index)) return {};
-  for (const EntryPtr& entry : carried_) {
+  for (const auto& [entry, location] : carried_) {
     if (entry->source() == source && entry->index() == index) return {entry};
   }
   return {nullptr, from.held().find(index), from.held().missing_page(index)};

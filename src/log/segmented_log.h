@@ -111,6 +111,7 @@ class SegmentedLog final : public Log {
   bool is_limited_by_disk() const override { return retention_.is_limited_by_disk(); }
   bool waits_for_state() const override { return waits_for_state_; }
   void note_other_files(uint64_t free_bytes, WallTime now) override;
+  void note_full_disk() override;
   bool is_making_room() const override;
   void set_cap(uint64_t bytes) override;
   void set_sources(const LogOptions& options) override;
@@ -205,12 +206,21 @@ class SegmentedLog final : public Log {
 
   Result<> prepare_directory(const Listing& listing, WallTime now);
   std::optional<SegmentFile> file_to_resume(const SegmentHeader& header, WallTime now) const;
-  Result<> resume_segment(const SegmentFile& last);
-  Result<> begin_first_segment(WallTime now, bool is_full);
+  std::unique_ptr<PlannedCommit> plan_first_commit(WallTime now, bool is_full,
+                                                   const std::optional<SegmentFile>& last);
+  void resume_segment(const SegmentFile& last);
+  std::unique_ptr<PlannedCommit> cut_commit();
+  Result<> run_or_postpone(std::unique_ptr<Commit> commit);
   // These three are in full_disk_start.cc.
   Result<> make_room_for_opening(WallTime now);
   std::set<SegmentNumber> deletable_of(size_t count) const;
   Result<> save_state_of_surplus(WallTime now);
+
+  // These are in full_disk_trim.cc.
+  void note_dispensable();
+  bool has_durable_newest(SegmentNumber number) const;
+  bool is_lacked_by_neighbours(SegmentNumber number) const;
+  std::set<SegmentNumber> take_forced_trim(WallTime now);
 
   void note_free_bytes(std::optional<uint64_t> free, uint64_t own_bytes);
   uint64_t spare_bytes_to_free(uint64_t own_bytes) const;
@@ -238,6 +248,7 @@ class SegmentedLog final : public Log {
   size_t segments_to_trim(WallTime now) const;
   std::vector<EntryPtr> trim(WallTime now, bool may_defer);
   std::vector<EntryPtr> forget_oldest(size_t count);
+  void carry(const EntryPtr& entry);
   size_t trimmable_without_opening(WallTime now) const;
   bool has_newest_in_oldest(const LoggedStream& stream, size_t count) const;
   bool plan_early_trim(WallTime now);
@@ -290,6 +301,13 @@ class SegmentedLog final : public Log {
     Lsn written;
   };
   std::optional<EarlyTrim> early_trim_;
+  // For a disk that is full. Segments before `dispensable_before_` had no only copy of any state
+  // when all that is now durable had been written. The next such bound waits for its commit.
+  bool wants_forced_trim_ = false;
+  WallTime next_forced_trim_;
+  SegmentNumber dispensable_before_;
+  std::optional<std::pair<SegmentNumber, Lsn>> next_dispensable_;
+  uint64_t next_dispensable_check_ = 0;  // in committed bytes
 
   // A roll, step by step.
   std::optional<SegmentFile> prepared_;    // a chore has made the next file
@@ -321,6 +339,8 @@ class SegmentedLog final : public Log {
   Lsn written_;
   Lsn durable_;
   bool committing_ = false;
+  std::unique_ptr<Commit> postponed_;  // by a start that found no room for it
+  bool is_starting_ = false;           // until the first commit, which has the manager, is finished
   WallTime commit_began_;
   size_t in_flight_bytes_ = 0;
   uint64_t committed_bytes_ = 0;
@@ -328,7 +348,8 @@ class SegmentedLog final : public Log {
   // Where the streams that the commit under way moves on will stand after it.
   std::vector<std::pair<Source, LoggedStream::Frontier>> frontiers_;
   Delivery last_delivery_;
-  std::vector<EntryPtr> carried_;    // out of trimmed segments, until the opening is durable
+  // Out of trimmed segments, each until its new place is durable.
+  std::vector<std::pair<EntryPtr, Location>> carried_;
   std::optional<WallTime> seal_at_;  // unset while the last group needs no seal
   bool stopping_ = false;
 };

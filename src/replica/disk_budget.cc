@@ -5,6 +5,12 @@
 namespace toruscast {
 namespace {
 
+constexpr Duration kMeasurementInterval = 2s;
+constexpr Duration kRoomRetryInterval = 100ms;
+// The disk counts as full for this long after a write was due to be tried again.
+constexpr Duration kFullFor = 2s;
+constexpr uint64_t kUnlimitedBytes = UINT64_MAX / 4;
+
 blobs::BlobHost::LogRoom needs_of_log(const LogLimits& limits) {
   constexpr uint64_t kLeastSegments = 5;  // with a spare
   const uint64_t segment = Retention(limits).segment_bytes();
@@ -39,8 +45,9 @@ void DiskBudget::make_room_for_start(Disk& disk, const LogLimits& limits,
   }
 }
 
-void DiskBudget::set_log(Log& log, const LogLimits& limits) {
+void DiskBudget::set_log(Log& log, const LogLimits& limits, Disk& disk) {
   log_ = &log;
+  if (disk.free_bytes()) measure_at_ = Time::min();
   log_needs_ = needs_of_log(limits);
 }
 
@@ -57,6 +64,20 @@ void DiskBudget::note_state_files(std::optional<uint64_t> free_bytes) {
   free_after_state_ = free_bytes;
   if (allocator_) allocator_->note_other_files(free_bytes.value_or(UINT64_MAX));
 }
+
+void DiskBudget::note_measurement(std::optional<uint64_t> free_bytes, Time now) {
+  measure_at_ = free_bytes ? now + kMeasurementInterval : Time::max();
+  note_state_files(free_bytes.value_or(kUnlimitedBytes));
+}
+
+void DiskBudget::note_full_disk(Time now) {
+  retry_at_ = now + kRoomRetryInterval;
+  measure_at_ = now + kMeasurementInterval;
+  log_->note_full_disk();
+  if (allocator_) allocator_->note_other_files(0);
+}
+
+bool DiskBudget::is_full(Time now) const { return now < retry_at_ + kFullFor; }
 
 void DiskBudget::update_log(WallTime now) {
   const std::optional<uint64_t> free = free_for_values_ ? free_for_values_ : free_after_state_;

@@ -18,7 +18,7 @@ class DiskBudget {
                                   const std::function<bool(uint64_t)>& delete_value);
 
   // These must outlive it. A node that carries no large values has no allocator.
-  void set_log(Log& log, const LogLimits& limits);
+  void set_log(Log& log, const LogLimits& limits, Disk& disk);
   void set_allocator(blobs::Allocator& allocator) { allocator_ = &allocator; }
 
   // For the large values, as in BlobHost.
@@ -28,6 +28,15 @@ class DiskBudget {
 
   // The state has written or deleted files, and has found so much of the disk free.
   void note_state_files(std::optional<uint64_t> free_bytes);
+  // Other programs fill and free the disk too, so a chore measures it every few seconds.
+  bool is_measurement_due(Time now) const { return now >= measure_at_; }
+  void note_measurement(std::optional<uint64_t> free_bytes, Time now);
+
+  // A commit or a chore has found no room. Each is tried again from retry_at() on.
+  void note_full_disk(Time now);
+  Time retry_at() const { return retry_at_; }
+  bool is_full(Time now) const;
+
   // Tells the log what the others have taken or need. Call it only while no chore runs.
   void update_log(WallTime now);
 
@@ -44,6 +53,8 @@ class DiskBudget {
   // What the log is to take for the disk's free bytes, until it has been told. The first wins.
   std::optional<uint64_t> free_for_values_;
   std::optional<uint64_t> free_after_state_;
+  Time measure_at_ = Time::max();  // for as long as the disk does not tell
+  Time retry_at_ = Time::min();
 };
 
 }  // namespace toruscast

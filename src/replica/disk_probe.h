@@ -11,8 +11,8 @@ class DiskProbe final : public Commit {
  public:
   explicit DiskProbe(Disk& disk) : disk_(disk) {}
 
-  // Only whether it returns matters. A disk that is full or failing stops the node at its next
-  // commit, and until then the node can still serve what it has.
+  // Only whether it returns matters. A disk that is full or failing shows at the next commit, and
+  // until then the node can still serve what it has.
   Result<> run() override {
     const std::string name = "probe";
     BlockBuffer buffer;
@@ -26,6 +26,22 @@ class DiskProbe final : public Commit {
 
  private:
   Disk& disk_;
+};
+
+// A chore that asks for the free room. On a file server even that may wait.
+class DiskMeasurement final : public Commit {
+ public:
+  explicit DiskMeasurement(Disk& disk) : disk_(disk) {}
+
+  Result<> run() override {
+    free_bytes_ = disk_.free_bytes();
+    return {};
+  }
+  std::optional<uint64_t> free_bytes() const { return free_bytes_; }
+
+ private:
+  Disk& disk_;
+  std::optional<uint64_t> free_bytes_;
 };
 
 }  // namespace toruscast

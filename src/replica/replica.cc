@@ -131,7 +131,7 @@ Result<> Replica::open_log(LogOptions options, WallTime now) {
   auto log = Log::open(disk_, std::move(options), now);
   TRY(log);
   log_ = std::move(*log);
-  disk_budget_.set_log(*log_, limits);
+  disk_budget_.set_log(*log_, limits, disk_);
   if (large_values_) large_values_->note_log(*log_);
   give_up_retired_holes();
   auto of_results = results::RecordFile::for_results();
@@ -404,7 +404,9 @@ Time Replica::step(Time now) {
   if (publishes_) publishes_->step(now);
   if (digester_) wake = std::min(wake, digester_->step(now));
   review_stamps(now);
-  if (chore_ == Chore::kNone && disk_budget_.may_write_small_files()) {
+  if (now < chores_wait_until_) {
+    wake = std::min(wake, chores_wait_until_);
+  } else if (chore_ == Chore::kNone && disk_budget_.may_write_small_files()) {
     for (const results::RecordFile* file : small_files())
       wake = std::min(wake, std::max(file->due_at(), now));
   }
@@ -442,6 +444,8 @@ Status Replica::status(Time now) const {
   }
   Readiness::judge_state(status, missing);
   if (large_values_) large_values_->add_to(status, now);
+  if (is_disk_full(now) && status.state != State::kReady)
+    status.reason = "the disk is full, and " + status.reason;
   return status;
 }
 
@@ -473,14 +477,22 @@ void Replica::finish_commit(std::unique_ptr<Commit> commit, Time now) {
   log_->finish_commit(std::move(commit));
 }
 
+Time Replica::note_full_disk(Time now) {
+  disk_budget_.note_full_disk(now);
+  return disk_budget_.retry_at();
+}
+
 std::unique_ptr<Commit> Replica::begin_chore(Time now, WallTime wall_time) {
-  if (chore_ != Chore::kNone) return nullptr;
+  if (chore_ != Chore::kNone || now < chores_wait_until_) return nullptr;
   chore_began_ = now;
   disk_budget_.update_log(wall_time);
   const bool may_save_state = disk_budget_.may_save_state();
   std::unique_ptr<Commit> chore = manifests_ ? manifests_->begin_chore(now) : nullptr;
   if (chore) {
     chore_ = Chore::kManifest;
+  } else if (disk_budget_.is_measurement_due(now)) {
+    chore = std::make_unique<DiskMeasurement>(disk_);
+    chore_ = Chore::kMeasurement;
   } else if ((chore = log_->begin_chore(wall_time))) {
     chore_ = Chore::kLog;
   } else if (disk_budget_.may_write_small_files() && (chore = begin_small_file(now))) {
@@ -513,6 +525,9 @@ void Replica::finish_chore(std::unique_ptr<Commit> chore, Time now) {
   if (chore_ == Chore::kProbe) disk_answered_ = now;
   node_->note_disk_wait(std::nullopt);
   const Chore kind = std::exchange(chore_, Chore::kNone);
+  if (chore->has_lacked_room()) chores_wait_until_ = note_full_disk(now);
+  if (kind == Chore::kMeasurement)
+    disk_budget_.note_measurement(static_cast<const DiskMeasurement&>(*chore).free_bytes(), now);
   if (kind == Chore::kManifest) manifests_->finish_chore(std::move(chore), now);
   if (kind == Chore::kResults) small_files()[small_file_]->finish_chore(std::move(chore));
   if (kind == Chore::kState)

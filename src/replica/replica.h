@@ -59,6 +59,10 @@ class Replica {
   void note_suspension(Duration length);
 
   void finish_commit(std::unique_ptr<Commit> commit, Time now);
+  // The commit under way has found no room. Returns when to run it again. Meanwhile the node goes
+  // on as it does while its disk hangs.
+  Time note_full_disk(Time now);
+  bool is_disk_full(Time now) const { return disk_budget_.is_full(now); }
   // The manifest's, the log's, a small file's, the state's or a probe of an idle disk,
   // one at a time: all change the directory.
   std::unique_ptr<Commit> begin_chore(Time now, WallTime wall_time);
@@ -163,11 +167,13 @@ class Replica {
     kResults,
     kState,
     kMark,
+    kMeasurement,
     kProbe
   } chore_ = Chore::kNone;
   Time chore_began_;
-  size_t small_file_ = 0;  // whose chore is kResults
-  Time disk_answered_;     // when a commit or a probe last finished
+  Time chores_wait_until_;  // after one that found no room
+  size_t small_file_ = 0;   // whose chore is kResults
+  Time disk_answered_;      // when a commit or a probe last finished
   uint64_t damage_events_ = 0;
 };
 

@@ -86,19 +86,39 @@ struct Shelf::Chore final : Commit {
   explicit Chore(Disk& disk) : disk(disk) {}
 
   Result<> run() override {
-    if (limit) TRY(with_advice(write_limit(disk, *limit)));
-    TRY(with_advice(write_checkpoints(disk, checkpoints)));
-    for (const Label& label : to_remove) (void)disk.remove(name_of(label));  // it may be lost
-    TRY(with_advice(packs.remove(disk)));
+    const Result<> tidied = tidy();
+    must_run_again = lacks_room = is_lack_of_room(tidied);
+    if (must_run_again) return {};
+    TRY(with_advice(tidied));
     if (may_defer) defer_if_room_is_short();
-    std::vector<NamedBytes> files;
-    for (const auto& [label, value] : to_write) files.push_back(file_of(label, *value));
-    TRY(with_advice(replace_files(disk, kDraftName, files)));
-    if (marks_level && packs.bytes() > 0) TRY(with_advice(write_level_mark(disk, kFourthLevel)));
-    TRY(with_advice(packs.write(disk, kDraftName)));
-    if (bytes() > 0) free_bytes = disk.free_bytes();
+    const Result<> written = write_values();
+    lacks_room = is_lack_of_room(written);
+    if (!lacks_room) TRY(with_advice(written));
+    if (lacks_room || bytes() > 0) free_bytes = disk.free_bytes();
     return with_advice(disk.sync_directory());
   }
+
+  // Even a rename may need room, for the directory.
+  Result<> tidy() {
+    if (limit) TRY(write_limit(disk, *limit));
+    TRY(write_checkpoints(disk, checkpoints));
+    for (const Label& label : to_remove) (void)disk.remove(name_of(label));  // it may be lost
+    return packs.remove(disk);
+  }
+
+  // After a failure it has only those values that it has written. The others go on waiting.
+  Result<> write_values() {
+    std::vector<NamedBytes> files;
+    for (const auto& [label, value] : to_write) files.push_back(file_of(label, *value));
+    Result<> written = replace_files(disk, kDraftName, files);
+    if (!written) to_write.clear();
+    if (written && marks_level && packs.bytes() > 0) written = write_level_mark(disk, kFourthLevel);
+    if (written) written = packs.write(disk, kDraftName);
+    if (!written) packs.drop_writes();
+    return written;
+  }
+
+  bool has_lacked_room() const override { return lacks_room; }
 
   uint64_t bytes() const {
     uint64_t sum = packs.bytes();
@@ -120,6 +140,8 @@ struct Shelf::Chore final : Commit {
   Disk& disk;
   bool may_defer = false;
   bool marks_level = false;
+  bool lacks_room = false;
+  bool must_run_again = false;
   std::map<Label, std::shared_ptr<const Bytes>> to_write;  // each to its own file
   std::vector<std::shared_ptr<const Bytes>> packed;        // which `packs` points into
   PackSet::Job packs;
@@ -281,13 +303,19 @@ bool Shelf::has_work(bool may_compact) const {
 Result<> Shelf::run_chores_now() {
   while (auto chore = plan_chore(/*may_compact=*/false)) {
     if (Result<> ran = chore->run(); !ran) {
-      busy_ = false;
-      failed_chore_ = std::move(chore);
+      postpone(std::move(chore));
       return ran;
     }
+    const bool lacks_room = chore->has_lacked_room();
     finish_chore(std::move(chore));
+    if (lacks_room) return fail("the disk has no room for the state's files");
   }
   return {};
+}
+
+void Shelf::postpone(std::unique_ptr<Commit> chore) {
+  busy_ = false;
+  failed_chore_ = std::move(chore);
 }
 
 std::unique_ptr<Commit> Shelf::begin_chore() { return plan_chore(/*may_compact=*/true); }
@@ -349,6 +377,10 @@ void Shelf::note_moved(const Label& label, PackSet::Place from, PackSet::Place t
 
 std::optional<uint64_t> Shelf::finish_chore(std::unique_ptr<Commit> chore) {
   const auto& finished = static_cast<const Chore&>(*chore);
+  if (finished.must_run_again) {
+    postpone(std::move(chore));
+    return std::nullopt;
+  }
   for (const auto& [label, value] : finished.to_write) {
     const auto waiting = unsaved_.find(label);
     // Otherwise it has been removed, and so will its file be.

@@ -95,6 +95,7 @@ class Shelf {
 
   bool has_work(bool may_compact) const;
   std::unique_ptr<Commit> plan_chore(bool may_compact);
+  void postpone(std::unique_ptr<Commit> chore);
   void choose_values(Chore& chore, size_t most_files);
   void take_found(const Label& label, PackSet::Place place, const Bytes& bytes,
                   const OnFile& on_file);
@@ -118,7 +119,7 @@ class Shelf {
   uint64_t removals_done_ = 0;
   std::optional<size_t> limit_to_record_;
   std::string first_read_error_;
-  std::unique_ptr<Commit> failed_chore_;  // of a start, which is then the next
+  std::unique_ptr<Commit> failed_chore_;  // which is then the next
   bool allows_packs_ = false;
   bool has_level_mark_ = false;
   bool was_read_whole_ = false;

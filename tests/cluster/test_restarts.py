@@ -72,22 +72,6 @@ class Relay(Disks):
         self.assertIn("are damaged", " ".join(node.status()["log"]["findings"]))
         self.assert_delivered([node])
 
-    def test_a_full_disk_stops_it_with_advice(self):
-        node = self.nodes[13]
-        small_disk = ["unshare", "--map-root-user", "--mount", "sh", "-c",
-                      'mount -t tmpfs -o size=1m tmpfs "$0" && exec "$@"', node.data]
-        if subprocess.run([*small_disk, "true"]).returncode != 0:
-            self.skipTest("this machine allows no mount namespace, and so no small disk")
-        stop([node])
-        node.start([*small_disk, BIN / "toruscastd"])
-        self.publish(30, size=60_000)
-        self.assertEqual(node.by_hand.wait(PATIENCE_S), 1)
-        self.assertRegex((node.folder / "by-hand.log").read_text(),
-                         "No space left on device.*free some space")
-        self.assertFalse(node.socket.exists())
-        start([node])
-        self.assert_delivered()
-
 
 class Controller(Disks):
     def setUp(self):

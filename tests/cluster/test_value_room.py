@@ -9,13 +9,14 @@ import unittest
 from faults import configure
 from harness import BIN, PATIENCE_S, wait_until
 from test_large_values import MIB, ValueCluster, sha256
+from test_monitoring import wait_for_check
 
 LEAST_RETENTION_S = 20
 
 
 class AStartBesideALargeOrder(ValueCluster):
     def start_on_a_full_disk(self, node):
-        """Returns nothing if the daemon is ready, and else its last words and the files that it has left."""
+        """Returns the names of its files, once the daemon answers."""
         mount, said = node.folder / "small", node.folder / "said"
         mount.mkdir()
         shell = ["unshare", "--map-root-user", "--mount", "sh", "-ec"]
@@ -37,11 +38,9 @@ class AStartBesideALargeOrder(ValueCluster):
         with daemon.stdin:
             daemon.stdin.write(b"\n")
 
-        def is_ready():
-            return b'"ready"' in node.try_command("status", "--json").stdout
-
-        wait_until(lambda: daemon.poll() is not None or is_ready(), "the start has ended")
-        return None if daemon.poll() is None else said.read_text() + " ".join(os.listdir(folder))
+        wait_until(lambda: daemon.poll() is not None or node.try_command("status").returncode == 0, "it answers")
+        self.assertIsNone(daemon.poll(), said.read_text())
+        return " ".join(os.listdir(folder))
 
     def test_only_an_old_order_gives_way_to_the_log(self):
         """See old-large-order-filled-the-disk.md and low-disks-deleted-a-new-large-order.md in journal/bugs."""
@@ -53,11 +52,10 @@ class AStartBesideALargeOrder(ValueCluster):
         wait_until(lambda: (record := table.read_bytes())[-8:] == record[-16:-8], "it is recorded as old")
         late.stop(signal.SIGTERM)
 
-        self.assertIsNone(self.start_on_a_full_disk(late))
-        left = self.start_on_a_full_disk(early)
-        self.assertIsNotNone(left, "the start has deleted an order that its readers had no time to read")
-        self.assertIn("free some space", left)
-        self.assertIn(sha256(order), left)
+        self.assertNotIn(sha256(order), self.start_on_a_full_disk(late))
+        late.wait_ready()
+        self.assertIn(sha256(order), self.start_on_a_full_disk(early), "its readers have had no time to read it")
+        wait_for_check(early, 2, "the disk is full: free some space")
 
 
 if __name__ == "__main__":

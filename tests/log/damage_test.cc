@@ -384,7 +384,9 @@ TEST_F(DamageTest, AFullDiskIsAnErrorAndLosesNothingDelivered) {
   }
   EXPECT_THAT(committed.error(), HasSubstr("No space left"));
   const Seq delivered = log->delivered(kFar);
-  EXPECT_FALSE(Log::open(disk, options, now));
+  reopen();
+  EXPECT_GE(log->delivered(kFar), delivered);
+  EXPECT_TRUE(is_lack_of_room(commit_all(*log, now)));
   disk.set_capacity({});
   reopen();
   EXPECT_GE(log->delivered(kFar), delivered);

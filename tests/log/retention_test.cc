@@ -292,7 +292,9 @@ TEST_F(FullDiskTest, ASegmentThatIsLostAfterAnInterruptedStartIsStillDamage) {
 
 TEST_F(FullDiskTest, ALogWithNoLimitOnBytesIsNeverTrimmedForRoom) {
   options.limits.retain_bytes = 0;
-  EXPECT_FALSE(Log::open(disk, options, now));
+  reopen();
+  log->note_full_disk();
+  EXPECT_TRUE(is_lack_of_room(commit_all(*log, now)));
   disk.set_capacity({});
   reopen();
   EXPECT_EQ(subscribe(kFar).size(), 200u);

@@ -115,18 +115,24 @@ TEST(FullDisk, AStartThatFindsNoRoomLosesNoValue) {
   full.expect_all_values();
 }
 
-// A millisecond, as a node spends it.
-Result<> take_turn(Holder& node) {
+// A millisecond, as a node spends it. Unless `may_fill`, a chore must not so much as wait for room.
+Result<> take_turn(Holder& node, bool may_fill = false) {
+  const auto run = [&](Commit& chore) -> Result<> {
+    TRY(chore.run());
+    if (!chore.has_lacked_room()) return {};
+    node.log->note_full_disk();
+    return may_fill ? Result<>() : fail("the disk is full");
+  };
   node.keeper->step(node.now += 1ms, node.log->waits_for_state());
   if (auto commit = node.log->begin_commit(node.wall)) {
     TRY(commit->run());
     node.log->finish_commit(std::move(commit));
   }
   if (auto chore = node.log->begin_chore(node.wall)) {
-    TRY(chore->run());
+    TRY(run(*chore));
     node.log->finish_chore(std::move(chore));
   } else if (!node.log->is_making_room() && (chore = node.keeper->shelf().begin_chore())) {
-    TRY(chore->run());
+    TRY(run(*chore));
     const auto free = node.keeper->shelf().finish_chore(std::move(chore));
     if (free) node.log->note_other_files(*free, node.wall);
   }
@@ -267,11 +273,11 @@ struct Burst {
       node.log->stage({author.publish("launch", "", value), true});
   }
 
-  Result<> save() {
+  Result<> save(bool may_fill = false) {
     for (int turns = 0; turns < 1000; ++turns) {
       node.now += 10ms;
       node.wall += 10ms;
-      TRY(take_turn(node));
+      TRY(take_turn(node, may_fill));
     }
     return {};
   }
@@ -414,13 +420,21 @@ TEST(SmallDisk, AStartWritesNoMoreSparesThanItHasRoomFor) {
   EXPECT_GT(node.disk.free_bytes(), 8 * MiB);
 }
 
-// See journal/bugs/state-holds-trim-disk-fills.md for both.
+// The node waits, and loses nothing. See journal/bugs/state-holds-trim-disk-fills.md.
 TEST(KnownIssue, StateAndTheLargestCommitsFitOnADiskWithFewMegabytesToSpare) {
   Burst burst(200, 50, 60 * KiB, 1 * MiB, 20 * MiB);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(burst.save()) << "the disk is full", "the disk is full");
+  const Result<> saved = burst.save(/*may_fill=*/true);
+  ASSERT_TRUE(saved) << saved.error();
+  const Shelf& shelf = burst.node.keeper->shelf();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shelf.saved().size(), 200) << "no room", "no room");
+  burst.node.disk.set_capacity({});
+  ASSERT_TRUE(burst.save());
+  EXPECT_EQ(shelf.saved().size(), 200);
+  ASSERT_TRUE(burst.node.try_open());
+  burst.expect_nothing_lost(50);
 }
 
-TEST(KnownIssue, AStartFindsRoomOnAFullDiskIfEverySegmentEndsWithAnUnsavedValue) {
+TEST(FullDisk, AStartNeedsNoRoomThoughEverySegmentEndsWithAnUnsavedValue) {
   Author author;
   Holder node;
   for (int i = 0; i < 60; ++i) {
@@ -428,7 +442,42 @@ TEST(KnownIssue, AStartFindsRoomOnAFullDiskIfEverySegmentEndsWithAnUnsavedValue)
     ASSERT_TRUE(node.deliver(author.publish("routes", std::to_string(i), "v")));
   }
   node.disk.set_capacity(node.disk.used_bytes());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.try_open()) << "no start", "no start");
+  for (int start = 0; start < 2; ++start) {
+    node.disk.crash();
+    ASSERT_TRUE(node.try_open());
+    for (int i = 0; i < 60; ++i) EXPECT_EQ(node.get(std::to_string(i)), "v");
+  }
+  node.disk.set_capacity({});
+  ASSERT_TRUE(offer(node, author.publish("routes", "next", "v")));
+  ASSERT_TRUE(take_turn(node));
+  node.disk.crash();
+  node.open();
+  EXPECT_FALSE(node.log->has_holes());
+  EXPECT_EQ(node.table().rows().size(), 61);
+}
+
+// The commit that finds no room has the key's new value, and the oldest segment has its old one.
+TEST(FullDisk, AForcedTrimSparesAValueWhoseSuccessorIsNotYetDurable) {
+  Author author;
+  Holder node;
+  node.limits = {.segment_bytes = 64 * KiB};
+  node.open();
+  ASSERT_TRUE(node.deliver(author.publish("routes", "a", "durable")));
+  for (int i = 0; i < 40; ++i) ASSERT_TRUE(node.deliver(author.publish("launch", "", kFiller)));
+  node.disk.set_capacity(node.disk.used_bytes());
+  node.log->append(author.publish("routes", "a", std::string(60'000, 'x')));
+  const std::unique_ptr<Commit> commit = node.log->begin_commit(node.wall);
+  ASSERT_TRUE(is_lack_of_room(commit->run()));
+  for (int tries = 0; tries < 10; ++tries) {
+    node.log->note_full_disk();
+    if (auto chore = node.log->begin_chore(node.wall += 1s)) {
+      ASSERT_TRUE(chore->run());
+      node.log->finish_chore(std::move(chore));
+    }
+  }
+  node.disk.crash();
+  node.open();
+  EXPECT_EQ(node.get("a"), "durable");
 }
 
 }  // namespace
