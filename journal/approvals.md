@@ -88,7 +88,7 @@ The records are rows of the table, so they outlive the log and are fetched after
 
 ### Formats
 
-In the notation of [the wire format](../docs/reference/wire-format.md). A subject is the key's [slot](../docs/guide/current-state.md#formats).
+In the notation of [the wire format](../docs/reference/wire-format.md). A subject is the key's [slot](../docs/reference/wire-format.md#state).
 
 | | |
 |---|---|

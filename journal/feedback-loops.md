@@ -21,5 +21,5 @@
 **Eleven of the thirteen are left, and two ways to commit of four.** `SettleWindow` came with the quorum, and makes twelve: it holds a controller back so that logs do not trim what is unsettled.
 Two thresholds were added, [both for storms](storms.md): four shards above 32 MB/s, and the hold behind full links.
 
-**A liar can still hold an overloaded cluster to half of its capacity,** and no simpler rule ends that. The half is [the promise](../docs/design/back-pressure.md#what-is-promised) that an honest node of about that speed loses nothing.
+**A liar can still hold an overloaded cluster to half of its capacity,** and no simpler rule ends that. The half is [the promise](../docs/design/back-pressure.md) that an honest node of about that speed loses nothing.
 A liar can report exactly what such a node would. A larger fraction would only move the line between the nodes that are waited for and those that are dropped.

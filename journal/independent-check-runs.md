@@ -135,7 +135,7 @@ Since 4f270ab a long wait [probes the spares](../docs/design/spare-trees.md#open
 `all.py --seed 11` held,** including three plays of `stutter`. That took 11 minutes.
 
 The first four checks also fail on the daemons of 2edac19, which have no spares. `publish --wait` and `torus` are
-[not promised](../docs/design/spare-trees.md#limits) to reach every node during an outage, and are not asked to.
+[not promised](../docs/design/spare-trees.md) to reach every node during an outage, and are not asked to.
 
 ## The data path
 
