@@ -54,7 +54,7 @@ class Applier {
         ran_(ran),
         id_scan_(options, cursor, ran.archive()),
         restore_check_(options, cursor),
-        revocation_check_(options.socket),
+        revocation_check_(options.socket, cursor),
         prefetcher_(options.socket, revocation_check_),
         plan_(options, cursor),
         queue_(options.jobs, /*keeps_order=*/options.serial || options.stop_on_failure, cursor),
@@ -288,8 +288,10 @@ class Applier {
     const auto held_after = [this](uint32_t source) { return orders_wait_after(Source(source)); };
     const auto take_next = [&] {
       // Orders may be held only by what the last answer has said of a revocation.
-      if (may_start() && queue_.has_waiting_order() &&
-          (revocation_check_.is_old() || queue_.is_order_next(held_after, only_orders)))
+      if (may_start() &&
+          (revocation_check_.is_old()
+               ? queue_.has_waiting_order() || queue_.has_held_order()
+               : queue_.has_waiting_order() && queue_.is_order_next(held_after, only_orders)))
         revocation_check_.refresh();
       return may_start() ? queue_.take_next(held_after, only_orders) : nullptr;
     };

@@ -32,10 +32,13 @@ void RevocationCheck::refresh() {
   const Duration wait = answered_at_ - asked_at;
   const Duration usual_wait = std::min(wait, std::exchange(last_wait_, wait));
   for (const auto& [source, fence] : description.fences.value) {
-    if (successors_.contains(source) && successors_.at(source).fence == fence) continue;
-    successors_.erase(source);
-    if (const auto first = client::find_entry(socket_, {source, fence + 1}))
-      successors_[source] = {fence, first->first_seq};
+    const auto place = cursor_.places.find(source);
+    if (place == cursor_.places.end()) continue;
+    auto& [known_fence, first_seq] = place->second.past_fence;
+    if (known_fence == fence && first_seq > Seq()) continue;
+    const auto first = client::find_entry(socket_, {source, fence + 1});
+    known_fence = fence;
+    first_seq = first ? first->first_seq : Seq();
   }
   // A range ends with the log, so the answer does not cover what a node has yet to fetch.
   const bool lacks_a_fence = std::ranges::any_of(description.streams, [&](const auto& stream) {
@@ -54,9 +57,9 @@ bool RevocationCheck::is_old() const {
 }
 
 bool RevocationCheck::withholds(MessageName order) const {
-  const auto successor = successors_.find(order.first);
+  const auto [fence, first_seq] = cursor_.places.at(order.first).past_fence;
   const bool is_past_fence =
-      successor != successors_.end() && order.second >= successor->second.first_seq;
+      fence == step(order.first).fence && first_seq > Seq() && order.second >= first_seq;
   return std::ranges::any_of(description_.withheld_orders.value, [&](const WithheldValues& range) {
     return range.source == order.first && range.after < order.second &&
            order.second <= range.last_seq && (range.is_exact || !is_past_fence);

@@ -1,8 +1,7 @@
 // Tells which orders may be an attacker's: those after a revocation's good seq, up to its fence.
 #pragma once
 
-#include <map>
-
+#include "apply/cursor_file.h"
 #include "base/time.h"
 #include "wire/apply_frames.h"
 #include "wire/prerequisites.h"
@@ -20,10 +19,11 @@ RevocationStep revocation_step(const reply::Streams& description, Source source)
 
 class RevocationCheck {
  public:
-  explicit RevocationCheck(std::string socket) : socket_(std::move(socket)) {}
+  RevocationCheck(std::string socket, CursorFile& cursor)
+      : socket_(std::move(socket)), cursor_(cursor) {}
 
-  // Call it before orders start. It asks the node, unless it has just done so, and throws if the
-  // node does not answer.
+  // Call it while orders wait, and before they start. It asks the node, unless it has just done so,
+  // and throws if the node does not answer.
   void refresh();
   // The node has answered about state, perhaps under a revocation. The next refresh() must ask.
   void outdate() { stale_at_ = {}; }
@@ -35,19 +35,13 @@ class RevocationCheck {
   RevocationStep step(Source source) const { return revocation_step(description_, source); }
 
  private:
-  // No logged message from `first_seq` on is from before that fence.
-  struct Successor {
-    Index fence;
-    Seq first_seq;
-  };
-
   std::string socket_;
+  CursorFile& cursor_;
   Time stale_at_;
   Time answered_at_;
   Duration last_wait_{};
   uint64_t changes_ = 0;
   reply::Streams description_;
-  std::map<Source, Successor> successors_;
 };
 
 }  // namespace toruscast::cli

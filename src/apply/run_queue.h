@@ -61,6 +61,7 @@ class RunQueue {
   // Whether a serial run is under way, or runs wait while every job slot is taken.
   bool is_busy() const;
   bool has_waiting() const { return !waiting_.empty(); }
+  bool has_held_order() const { return gate_.size() > 0; }
   bool has_waiting_order() const { return std::ranges::any_of(waiting_, &Run::is_order); }
   // The running jobs that an order waits for, because of its key or for a free slot.
   std::set<const Run*> awaited_jobs() const;

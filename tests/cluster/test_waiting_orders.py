@@ -5,8 +5,8 @@ import os
 import signal
 import unittest
 
-from faults import begin_again, start, stop
-from harness import PATIENCE_S, json_lines, message_line, wait_until
+from faults import begin_again, start, stop, wipe
+from harness import PATIENCE_S, json_lines, message_line, succeed, wait_until
 from manifests import change_manifest, controller_setting, push, sign
 from test_orders import HANDLER, OrdersTest, job, order, toruscast, until_there_is
 
@@ -172,6 +172,33 @@ class Changes(WaitingTest):
         self.start_apply()
         self.launch("job", table)
         self.assert_released("job")
+
+    def test_a_successors_order_that_outlasts_the_log_and_a_reimage_is_not_taken_for_the_attackers(self):
+        self.begin_with_a_short_log()
+        revoked = self.nodes[0]
+        stop([revoked])
+        wipe(revoked)
+        keys = b""
+        for use in ("node", "signing"):
+            (revoked.folder / f"{use}.key").unlink()
+            keys += succeed("toruscast", "key", "make", use, revoked.folder / f"{use}.key")
+        (self.dir / "site/keys/0.toml").write_bytes(keys)
+        push(self.nodes[4], sign(self, options=["--revoke", 0, "--successor"]))
+        start([revoked])
+        revoked.wait_ready()
+        apply = self.start_apply()
+        seq = revoked.publish(b":", "--to", 8, "--after", self.table(), key="job")["seq"]
+        wait_until(lambda: any(self.dir.glob("cursor.waiting/*")), "the order waits")
+        self.trim(seq)
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        stop([self.node])
+        wipe(self.node)
+        start([self.node])
+        self.node.wait_ready()
+        self.start_installer()
+        self.start_apply()
+        self.wait_for("job")
 
     def test_a_value_that_a_revocation_withholds_is_void(self):
         self.start_apply()
