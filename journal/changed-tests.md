@@ -589,3 +589,6 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - `AFullDiskIsAnErrorAndLosesNothingDelivered` and `ALogWithNoLimitOnBytesIsNeverTrimmedForRoom` demanded that a start fails. They now demand that its first commit finds no room, and still that nothing is lost.
 - `test_only_an_old_order_gives_way_to_the_log` demanded that a start fails beside a young order. It now demands that the daemon runs, says that its disk is full, and keeps the order.
 - The rig of `SmallDisk` fails on a chore that finds no room, as it did when that was an error.
+## A value stays with its controller
+
+- `test_a_table_follows_each_take_over` demanded an acknowledgement for a value that was under way at a take-over, which meant sending it twice. That value may now be *unknown*, but only if the former owner has really sent it.

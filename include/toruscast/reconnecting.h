@@ -16,7 +16,8 @@ namespace toruscast::client {
 //
 // With the sockets of several controllers it stays with one until that fails, and then sends what
 // is unanswered through the next. An order may so be in two streams, and `apply` runs it once. A
-// message whose topic belongs to another controller goes there. See docs/guide/failing-over.md.
+// value of state that one controller may have sent goes through no other, and is kUnknown instead.
+// A message whose topic belongs to another controller goes there. See docs/guide/failing-over.md.
 class ReconnectingPublisher {
  public:
   explicit ReconnectingPublisher(const std::string& socket = default_socket(),

@@ -26,6 +26,8 @@ _MAX_KEPT_BYTES = 16 << 20
 _SEQ_IS_RECENT_FOR = 0.1
 # Long enough for a take-over, or for an owner's restart. Later messages wait meanwhile.
 _OWNER_PATIENCE = 5
+_VALUE_STAYS = "a value is not sent again through another controller, since it may have been replaced; read the key"
+_KEEPER_IS_AWAY = "several controllers keep this state topic, and the first of them in the list cannot be used"
 _FIRST_TRIED_AFTER_TAG = 7  # of a publish
 _NOT_ADMITTED, _ID_TOO_OLD, _UNSETTLED, _ORDER = 1, 2, 4, 8  # the flags of an Unknown
 
@@ -75,8 +77,9 @@ class ReconnectingPublisher(Publisher):
     so that the next orders do not wait. With `wait="settled"` it is tried again, as state is.
 
     `path` may be a list of several controllers' sockets. It then stays with one until that fails, and sends what is
-    unanswered through the next. An order may so be in two streams, and `apply` runs it once. A message whose topic
-    belongs to another controller goes there.
+    unanswered through the next. An order may so be in two streams, and `apply` runs it once. A value of state that
+    one controller may have sent goes through no other, and is Unknown instead. A message whose topic belongs to
+    another controller goes there.
     """
 
     def __init__(self, path: SocketPath | Sequence[SocketPath] = None, *, give_up_after: float = 60,
@@ -86,9 +89,12 @@ class ReconnectingPublisher(Publisher):
         self._paths = list(dict.fromkeys(map(socket_path, paths)))
         if not self._paths:
             raise ValueError("the list of sockets is empty")
-        # These two are as the present controller has last said.
+        # These four are as the present controller has last said.
         self._topics_of_others: set[str] = set()
         self._topics_with_standbys: set[str] = set()
+        self._state_topics: set[str] = set()
+        self._shared_state_topics: set[str] = set()
+        self._topics_lacked_by: dict[SocketPath, set[str]] = {}  # as each has last said
         # Orders keep their order only within one controller, so each topic stays with the one that it has last
         # gone through, until that fails or refuses the topic.
         self._path_of: dict[str, str] = {}
@@ -178,6 +184,9 @@ class ReconnectingPublisher(Publisher):
         self._recent_seq, self._recent_at = controller.last_seq, time.monotonic()
         self._topics_of_others = controller.topics_of_others
         self._topics_with_standbys = controller.topics_with_standbys
+        self._state_topics = controller.state_topics
+        self._shared_state_topics = controller.shared_state_topics
+        self._topics_lacked_by[path] = controller.topics_of_others
         return None
 
     def _forget_unanswered(self) -> None:
@@ -226,12 +235,33 @@ class ReconnectingPublisher(Publisher):
                 self._turn_to(path)
             if self._state == "lost":
                 self._connection, self._state = self._connect(min(30, deadline - time.monotonic())), "probing"
-            request = self._next_try(self._unwritten[0], deadline)
+            kept = self._unwritten[0]
+            request = self._next_try(kept, deadline)
+            is_for_earlier = self._may_have_earlier_keeper(kept)
+            if is_for_earlier or self._is_value_of_another(kept):
+                if not is_for_earlier and not kept.is_foreign:
+                    self._refuse(self._unwritten.popleft(), _VALUE_STAYS)
+                    continue
+                if self._written:
+                    return
+                # The controller to which it belongs may come back.
+                raise self._look_elsewhere(kept, _KEEPER_IS_AWAY if is_for_earlier else _VALUE_STAYS)
             # A write to a daemon that has already gone would count as a try that may have been admitted.
             self._connection.require_daemon()
             self._connection.read_ahead()
             self._written.append(self._unwritten.popleft())
             super()._write(request, deadline)
+
+    def _is_value_of_another(self, kept: _Kept) -> bool:
+        """Ids stay with their controller, and only `apply` knows a copy, and only that of an order."""
+        return bool(self._paths[1:] and self._state_topics) and kept.topic in self._state_topics and (
+            bool(kept.tried_elsewhere) or self._uncertain.has_other(kept.name, self._path))
+
+    def _may_have_earlier_keeper(self, kept: _Kept) -> bool:
+        """Each keeper of a shared topic has its own keys, so the values go only through the first."""
+        return bool(self._shared_state_topics) and kept.topic in self._shared_state_topics and any(
+            kept.topic not in self._topics_lacked_by.get(path, ())
+            for path in self._paths[:self._paths.index(self._path)])
 
     def _next_try(self, kept: _Kept, deadline: float) -> PublishRequest:
         request, tail = kept.request, kept.request.tail
@@ -260,7 +290,8 @@ class ReconnectingPublisher(Publisher):
         while oldest.outcome is None:
             try:
                 self._write_unwritten(deadline)
-                self._take_reply(deadline)
+                if oldest.outcome is None:
+                    self._take_reply(deadline)
                 if only_to_send and oldest.outcome is None:
                     self._write_unwritten(deadline)
                     if not self._must_wait():
@@ -316,9 +347,12 @@ class ReconnectingPublisher(Publisher):
         if not self._may_belong_elsewhere(kept, deadline):
             self._owner_awaited_until.pop(kept.topic, None)
             return self._refuse(kept, reason)
+        raise self._look_elsewhere(kept, reason)
+
+    def _look_elsewhere(self, kept: _Kept, reason: str) -> Unknown:
         kept.refusal, kept.refused_by = reason, kept.refused_by | {self._path}
         self._path_of.pop(kept.topic, None)
-        raise Unknown(reason)
+        return Unknown(reason)
 
     def _may_belong_elsewhere(self, kept: _Kept, deadline: float) -> bool:
         """A take-over may have come since the last status. A later message is sent again once it is the oldest."""

@@ -37,6 +37,16 @@ ControllerStatus ControllerStatus::fetch(const std::string& socket,
                          .topics_of_others = client::topics_of_others(node, *own)};
   for (const auto& owner : node.at("owners"))
     found.topics_with_standbys.insert(owner.at("topic").get<std::string>());
+  found.state_topics = found.topics_with_standbys;
+  for (const auto& table : node.at("kept"))
+    found.state_topics.merge(table.at("topics").get<std::set<std::string>>());
+  for (const std::string& topic : found.state_topics) {
+    const auto has_it = [&](const auto& source) {
+      return std::ranges::count(source.at("topics"), nlohmann::json(topic)) > 0;
+    };
+    if (!found.topics_with_standbys.contains(topic) && std::ranges::count_if(sources, has_it) > 1)
+      found.shared_state_topics.insert(topic);
+  }
   if (node.at("state") == "recovering") found.recovery = node.at("reason").get<std::string>();
   if (own->at("stall") != "") found.stall = own->at("stall").get<std::string>();
   if (node.at("log").value("disk_hangs", false)) found.stall = "the controller's disk hangs";
@@ -70,6 +80,11 @@ void UncertainTries::add(const Message& message, size_t controller) {
 void UncertainTries::remove(const Message& message, size_t controller) {
   const auto place = tries_.find({message.topic, message.id});
   if (place != tries_.end()) place->second.erase(controller);
+}
+
+bool UncertainTries::has_other(const Message& message, size_t controller) const {
+  const auto place = tries_.find({message.topic, message.id});
+  return place != tries_.end() && place->second.size() > place->second.count(controller);
 }
 
 bool UncertainTries::has_any(const Message& message) const {

@@ -20,6 +20,9 @@ struct ControllerStatus {
   // The topics that some controller has, but that this one lacks or does not own.
   std::set<std::string> topics_of_others{};
   std::set<std::string> topics_with_standbys{};
+  std::set<std::string> state_topics{};  // of any controller
+  // Those that several controllers keep side by side, with no owner.
+  std::set<std::string> shared_state_topics{};
 };
 
 // Tells a controller that is cut off from a cluster that has no quorum anywhere.
@@ -42,6 +45,7 @@ class UncertainTries {
   void add(const Message& message, size_t controller);
   void remove(const Message& message, size_t controller);
   bool has_any(const Message& message) const;
+  bool has_other(const Message& message, size_t controller) const;
 
  private:
   using Tries = std::map<std::pair<std::string, std::string>, std::set<size_t>>;

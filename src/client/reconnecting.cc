@@ -33,6 +33,11 @@ constexpr milliseconds kHungAfter = 2s;
 constexpr milliseconds kOwnerPatience = 5s;
 
 constexpr const char* kCutOff = "the controller hears no quorum, and another one does";
+constexpr const char* kValueStays =
+    "a value is not sent again through another controller, since it may have been replaced; read "
+    "the key";
+constexpr const char* kKeeperIsAway =
+    "several controllers keep this state topic, and the first of them in the list cannot be used";
 
 std::string random_name() {
   std::random_device random;
@@ -143,6 +148,7 @@ struct ReconnectingPublisher::Parts {
     recent_seq = Seq(controller.last_seq);
     id_prefix = "after:" + std::to_string(recent_seq.value) + ":" + random_name() + "-";
     ids_given = 0;
+    topics_lacked_by[current] = controller.topics_of_others;
     known = std::move(controller);
     seq_learned_at = steady_clock::now();
     return std::nullopt;
@@ -153,11 +159,28 @@ struct ReconnectingPublisher::Parts {
     connection.emplace(socket(), wait).set_terms(request::KeepOrder{});
   }
 
-  void send(Kept& kept) {
+  void refresh_status(const Kept& kept) {
     if ((!kept.may_be_admitted || has_others()) &&
         steady_clock::now() > seq_learned_at + kSeqIsRecentFor) {
       if (const auto obstacle = learn_seq()) throw Error(*obstacle);
     }
+  }
+
+  // Ids stay with their controller, and only `apply` knows a copy, and only that of an order.
+  bool is_value_of_another(const Kept& kept) const {
+    return known.state_topics.contains(kept.message.topic) &&
+           (!kept.tried_elsewhere.empty() || uncertain.has_other(kept.message, current));
+  }
+
+  // Each keeper of a shared topic has its own keys, so the values go only through the first.
+  bool may_have_earlier_keeper(const std::string& topic) {
+    return known.shared_state_topics.contains(topic) &&
+           std::ranges::any_of(std::views::iota(size_t{0}, current), [&](size_t earlier) {
+             return !topics_lacked_by[earlier].contains(topic);
+           });
+  }
+
+  void send(Kept& kept) {
     if (!kept.may_be_admitted) {
       kept.tried_after = recent_seq;
       if (!kept.has_fixed_id) kept.message.id = id_prefix + std::to_string(ids_given++);
@@ -183,8 +206,20 @@ struct ReconnectingPublisher::Parts {
         turn_to(controller);
       }
       if (!connection) connect();
-      send(*unsent.front());
-      sent.push_back(unsent.front());
+      Kept& kept = *unsent.front();
+      refresh_status(kept);
+      const bool is_for_earlier = may_have_earlier_keeper(topic);
+      if (!is_for_earlier && !is_value_of_another(kept)) {
+        send(kept);
+        sent.push_back(&kept);
+      } else if (!is_for_earlier && !known.topics_of_others.contains(topic)) {
+        refuse(kept, kValueStays);
+      } else {
+        // The controller to which it belongs may come back.
+        if (!sent.empty()) return;
+        look_elsewhere(kept, is_for_earlier ? kKeeperIsAway : kValueStays);
+        throw Error(kept.refusal);
+      }
     }
   }
 
@@ -229,10 +264,14 @@ struct ReconnectingPublisher::Parts {
       refuse(kept, reason);
       return true;
     }
+    look_elsewhere(kept, reason);
+    return false;
+  }
+
+  void look_elsewhere(Kept& kept, const std::string& reason) {
     kept.refusal = reason;
     kept.refused_by.insert(current);
     controller_of.erase(kept.message.topic);
-    return false;
   }
 
   // Reads the answer to the oldest try on this connection. If that try has failed, returns why.
@@ -302,6 +341,7 @@ struct ReconnectingPublisher::Parts {
   // Returns why it has failed, if it has.
   std::optional<std::string> try_oldest() try {
     send_unsent();
+    if (unanswered.front().answer) return std::nullopt;
     const Kept& oldest = *sent.front();
     const std::optional<std::string> failure = read_answer();
     if (!failure && !oldest.answer) send_unsent();
@@ -384,6 +424,7 @@ struct ReconnectingPublisher::Parts {
   size_t current = 0;  // among the sockets
   Time heard_at{};
   ControllerStatus known{};  // as the present controller has last said
+  std::map<size_t, std::set<std::string>> topics_lacked_by{};  // as each has last said
   // Orders keep their order only within one controller, so each topic stays with the one that it
   // has last gone through, until that fails or refuses the topic.
   std::map<std::string, size_t> controller_of{};

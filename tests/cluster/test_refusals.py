@@ -149,13 +149,18 @@ class Topics:
             self.assertEqual(names, sorted((source, seq) for _, seq in names))
 
     def publish_patiently(self, client, topic, meanwhile=lambda: None):
-        """It may fail only once it has looked for the owner for 5 s."""
-        began = time.monotonic()
-        client.begin(f"publish {topic} key -")
+        """It may fail only once it has looked for the owner for 5 s, or if a former owner has sent the value."""
+        def is_logged():
+            return any(line["key"] == key for line in self.nodes[8].dump())
+
+        began, key = time.monotonic(), os.urandom(8).hex()
+        client.begin(f"publish {topic} {key} -")
         with ThreadPoolExecutor() as pool:
             pool.submit(meanwhile)
             answer = client.reply()
-            self.assertTrue(":" in answer or time.monotonic() > began + 5, answer)
+            if ":" not in answer and time.monotonic() <= began + 5:
+                self.assertEqual((answer, topic), ("unknown", "tables"))
+                wait_until(is_logged, "the former owner's try has arrived")
 
     def test_a_table_waits_for_its_owners_restart(self):
         client = connect(self, 0, 4)
@@ -171,6 +176,33 @@ class Topics:
                 self.publish_patiently(client, "tables")
                 time.sleep(0.02)  # so that the take-over comes between two publishes, and is news to the publisher
             self.assertEqual((taking.returncode, client.call("publish tables key -")[:2]), (0, f"{owner}:"))
+
+    def test_a_value_that_one_controller_may_have_sent_goes_through_no_other(self):
+        def hang_up_at_an_answer(frame):
+            if frame[4] != raw.ACKNOWLEDGED or answered:
+                return frame
+            answered.append(frame)
+            self.nodes[4].command("take-over", "tables")
+            self.nodes[4].command("delete", "tables", "key")
+            stop([self.first])
+            return None
+
+        answered = []
+        client = ScriptedClient(self, "ReconnectingPublisher", Proxy(self, hang_up_at_an_answer).server_address,
+                                self.nodes[4].socket)
+        self.assertEqual([client.call("publish tables key mine") for _ in range(2)], ["unknown", "unknown"])
+        self.assertEqual(self.nodes[4].try_command("get", "tables", "key", "--json").stdout, b'{"found":false}\n')
+        self.assertTrue(client.call("publish tables key other").isdigit())
+
+    def test_a_topic_that_both_keep_stays_with_the_first(self):
+        change_manifest(self, controller_setting(4, topics=["launch", "routes"], state_topics=["routes"]))
+        self.nodes[4].publish(b"", "--wait", "all", topic="routes", key="its own")
+        client = connect(self, 0, 4)
+        stop([self.first])
+        self.assertEqual(client.call("publish launch job -")[:2], "4:")
+        self.assertEqual(client.call("publish routes key -"), "refused")
+        self.restart_the_first()
+        self.assertEqual(client.call("publish routes key -")[:2], "0:")
 
     def test_a_later_call_is_not_refused_while_another_controller_may_have_sent_its_id(self):
         hangs_up = Proxy(self, lambda frame: None if frame[4] == raw.PUBLISH and b"lost" in frame else frame)
