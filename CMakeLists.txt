@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(toruscast VERSION 0.4.0 LANGUAGES CXX)
+project(toruscast VERSION 0.5.0 LANGUAGES CXX)
 
 include(cmake/settings.cmake)
 include(cmake/targets.cmake)
