@@ -48,6 +48,6 @@ So little was deleted. The guesses for a restart and for a lull can go when leve
 
 ## What is left
 
-**Controllers that restart every few seconds can still cost a slow node a gap,** on logs of seconds. Each start sends a little before it has heard of the nodes. Of seeds 0 to 203, two failed in the end, both with four controllers and a restart every 4 to 6 s: seed 105 under `retain_age_s`, and seed 179 with large values. We have not traced those two. `KnownIssueOfFrequentRestarts` is expected to fail.
+Later work closed [frequent restarts](bugs/each-start-brought-new-credit.md), [the guaranteed rates](bugs/guarantees-outran-slow-nodes.md), [the limit on age](bugs/age-overtook-a-slow-node.md) and [large values at a restart](bugs/restart-let-waiting-values-pass.md).
 
-Two nodes below the declared rate can still lose messages, as [before](overload-loses-nothing.md#what-is-left), and so can any that takes less than the sum of the guaranteed rates. A rack that returns past retention and is slower than the load skips until the controllers wait for it, and a controller does so only once its log has turned over since its own start. A liar on the only path of a slow node's reports can hide it, beside a plane that is off. No wait saves a node that slows down fourfold under `retain_age_s`, or a value that takes it longer than that age.
+Two nodes below the declared rate can still lose messages, as [before](overload-loses-nothing.md#what-is-left). A rack that returns past retention and is slower than the load skips until the controllers wait for it, and a controller does so only once its log has turned over since its own start. A liar on the only path of a slow node's reports can hide it, beside a plane that is off.

@@ -10,7 +10,7 @@ namespace {
 class SlowNodes {
  public:
   SlowNodes(uint64_t seed, SimOptions run)
-      : random_(seed), plan_(draw_plan()), world_(draw_world(seed, run)) {}
+      : random_(seed), plan_(draw_plan(seed >= kFirstHarshSeed)), world_(draw_world(seed, run)) {}
 
   Outcome run() {
     shorten_some_logs();
@@ -18,6 +18,7 @@ class SlowNodes {
     slow_down();
     for (Duration passed{}; passed < kLength && world_.violation().empty(); passed += kLook) {
       restart_controllers(passed);
+      if (plan_.slows_further && passed == kLength / 4) slow_down_further();
       offer(passed);
       world_.run_for(kLook);
       look();
@@ -28,6 +29,7 @@ class SlowNodes {
       world_.controller(source).publisher()->abandon_waiting();
     }
     for (Duration passed{}; passed < 5 * kLength && !is_drained(); passed += kLook) {
+      if (plan_.slows_further && passed == 2 * kLength) world_.repair();
       world_.run_for(kLook);
       look();
     }
@@ -39,7 +41,8 @@ class SlowNodes {
  private:
   static constexpr Duration kLength = 40s;
   static constexpr Duration kLook = 20ms;
-  static constexpr uint64_t kGuaranteedBytesPerS = 10'000;
+  static constexpr uint64_t kFirstHarshSeed = 1000;  // see make_harsh()
+  static constexpr uint64_t kFurtherSlowdown = 4;
 
   struct Plan {
     size_t controllers;
@@ -52,13 +55,15 @@ class SlowNodes {
     bool has_short_logs;
     Duration turn;         // for which one controller has all the load, or 0 if they send together
     Duration restart_gap;  // or 0
+    uint64_t guaranteed_bytes_per_s = 10'000;
+    bool slows_further = false;
   };
   struct SentValue {
     blobs::BlobId id;
     std::set<NodeId> lacking;
   };
 
-  Plan draw_plan() {
+  Plan draw_plan(bool is_harsh) {
     const size_t controllers = random_.between(1, 4);
     const uint64_t retain_bytes = random_.between(4, 6) * MiB * std::max<size_t>(controllers, 2);
     Plan plan{.controllers = controllers,
@@ -71,11 +76,20 @@ class SlowNodes {
               .has_short_logs = random_.one_in(4),
               .turn = random_.one_in(2) ? random_.spread(1s, 10s) : 0s,
               .restart_gap = random_.one_in(2) ? random_.spread(3s, 15s) : 0s};
-    // No wait can save a value that takes a node longer than the limit on age.
+    if (is_harsh) return make_harsh(plan);
     if (plan.retain_age > 0s)
       plan.value_bytes = std::min(plan.value_bytes,
                                   plan.slow_bytes_per_s * (plan.retain_age / 1s) / 8 / controllers);
     if (plan.value_bytes <= 2 * kMaxDataBytes) plan.value_bytes = 0;
+    return plan;
+  }
+
+  // Controllers restart every second or so, and their guaranteed rates alone may be too much for
+  // the slow nodes. Those may also come to lack more than they take within the limit on age.
+  Plan make_harsh(Plan plan) {
+    if (random_.one_in(2)) plan.restart_gap = random_.spread(1s, 3s);
+    if (random_.one_in(2)) plan.guaranteed_bytes_per_s = 3 * plan.slow_bytes_per_s;
+    plan.slows_further = plan.retain_age > 0s && random_.one_in(2);
     return plan;
   }
 
@@ -84,6 +98,7 @@ class SlowNodes {
     std::vector<NodeId> nodes;
     for (NodeId node; node.value < shape.nodes(); ++node) nodes.push_back(node);
     const uint64_t longer = plan_.has_short_logs || plan_.retain_age > 0s ? 4 : 1;
+    const uint64_t slowest = plan_.slow_bytes_per_s / (plan_.slows_further ? kFurtherSlowdown : 1);
     return {.shape = shape,
             .controllers = random_.sample(nodes, plan_.controllers),
             .seed = seed,
@@ -92,10 +107,9 @@ class SlowNodes {
                                 .retain_age = plan_.retain_age},
                         .replica = {.blob_limits = {.retain_bytes = plan_.retain_bytes}}},
             .skip_gaps = true,
-            .guaranteed_bytes_per_s = kGuaranteedBytesPerS,
+            .guaranteed_bytes_per_s = plan_.guaranteed_bytes_per_s,
             // A node gets some bytes more than once.
-            .site_bytes_per_s =
-                plan_.is_declared_rate_true ? plan_.slow_bytes_per_s / 2 : kDefaultSiteBytesPerS,
+            .site_bytes_per_s = plan_.is_declared_rate_true ? slowest / 2 : kDefaultSiteBytesPerS,
             .trace = run.trace,
             .level = run.level};
   }
@@ -125,6 +139,11 @@ class SlowNodes {
       world_.network().set_receive_rate(
           node, random_.between(plan_.slow_bytes_per_s, 2 * plan_.slow_bytes_per_s));
     }
+  }
+
+  void slow_down_further() {
+    for (const NodeId node : slow_)
+      world_.network().set_receive_rate(node, plan_.slow_bytes_per_s / kFurtherSlowdown);
   }
 
   void restart_controllers(Duration passed) {
@@ -224,11 +243,13 @@ class SlowNodes {
   std::string describe() {
     return fmt::format(
         "{} nodes, controllers [{}], slow [{}] from {} B/s, {} declared rate, logs of {} MiB{} and "
-        "{} s, messages of {} B, values of {} B, turns of {} ms, restarts every {} ms",
+        "{} s, messages of {} B, values of {} B, turns of {} ms, restarts every {} ms, "
+        "{} B/s guaranteed{}",
         world_.shape().nodes(), fmt::join(world_.sources(), ","), fmt::join(slow_, ","),
         plan_.slow_bytes_per_s, plan_.is_declared_rate_true ? "true" : "false",
         plan_.retain_bytes / MiB, plan_.has_short_logs ? " on most" : "", plan_.retain_age / 1s,
-        plan_.message_bytes, plan_.value_bytes, plan_.turn / 1ms, plan_.restart_gap / 1ms);
+        plan_.message_bytes, plan_.value_bytes, plan_.turn / 1ms, plan_.restart_gap / 1ms,
+        plan_.guaranteed_bytes_per_s, plan_.slows_further ? ", slower later" : "");
   }
 
   Random random_;

@@ -532,21 +532,35 @@ void BlobStore::trim_history() {
   }
 }
 
-// Back-pressure lets a node lack its source's share and one more value, of any size. So this much
-// is kept beyond the limit on bytes, and no more, since the neighbour may be lying.
+// Back-pressure lets a node lack what the limit on bytes holds, and one more value of each source,
+// of any size. So this much is kept, and no more, since the neighbour may be lying.
 bool BlobStore::is_kept_for_neighbour(const BlobId& id, const Blob& blob) const {
-  if (now_ >= blob.wanted_until) return false;
-  std::set<Source> sources;
-  uint64_t later_bytes = 0;
-  uint64_t largest = 0;
-  for (const auto& [each, other] : blobs_) {
-    if (other.phase != Blob::kStored || !other.is_history()) continue;
-    sources.insert(each.source);
-    if (each.source != id.source || other.known_seq <= blob.known_seq) continue;
-    later_bytes += each.ref.size;
-    largest = std::max(largest, each.ref.size);
+  const auto is_lacked = [this](const Blob& each, Index first_unreached) {
+    return now_ < each.wanted_until || each.first_index >= first_unreached;
+  };
+  if (!is_lacked(blob, host_.first_unreached(id.source))) return false;
+  std::map<Source, std::vector<const Blobs::value_type*>> history;
+  for (const auto& item : blobs_) {
+    if (item.second.phase == Blob::kStored && item.second.is_history())
+      history[item.first.source].push_back(&item);
   }
-  return later_bytes - largest <= limits_.retain_bytes / sources.size();
+  uint64_t bytes = 0;
+  for (const auto& [source, items] : history) {
+    const Index first_unreached = host_.first_unreached(source);
+    Seq first_lacked(UINT64_MAX);
+    for (const auto* item : items) {
+      if (is_lacked(item->second, first_unreached))
+        first_lacked = std::min(first_lacked, item->second.known_seq);
+    }
+    uint64_t largest = 0;
+    for (const auto* item : items) {
+      if (item->second.known_seq <= first_lacked) continue;
+      bytes += item->first.ref.size;
+      largest = std::max(largest, item->first.ref.size);
+    }
+    bytes -= largest;
+  }
+  return bytes <= limits_.retain_bytes;
 }
 
 // Nothing gives way to the limits ahead of a value. Until its message is here, a value may turn out
@@ -554,10 +568,15 @@ bool BlobStore::is_kept_for_neighbour(const BlobId& id, const Blob& blob) const 
 void BlobStore::keep_to_limits() {
   EvictionQueue queue(blobs_);
   int evicted = 0;
-  for (; evicted < kEvictionsPerStep && queue.is_past(limits_); ++evicted) {
-    const auto& [id, blob] = *queue.pop();
-    if (is_young(blob) || is_kept_for_neighbour(id, blob)) break;
-    evict(id);
+  while (evicted < kEvictionsPerStep && queue.is_past(limits_)) {
+    const EvictionQueue::Item* item = queue.pop();
+    if (!item || is_young(item->second)) break;
+    if (is_kept_for_neighbour(item->first, item->second)) {
+      queue.spare_source_of(*item);
+    } else {
+      evict(item->first);
+      ++evicted;
+    }
   }
   has_history_grown_ = evicted == kEvictionsPerStep;
 }

@@ -33,6 +33,9 @@ class BlobHost {
   virtual bool is_staged(const BlobId& id) const = 0;
   // Whether a quorum of the sentinels has lately been heard, so that this node is not cut off.
   virtual bool hears_quorum(Time now) const = 0;
+  // The first entry that a connected neighbour has yet to reach, so that it cannot ask for the
+  // values from there on.
+  virtual Index first_unreached(Source) const { return Index(UINT64_MAX); }
 
   struct LogRoom {
     uint64_t bytes = 0;         // that the log has on the disk
@@ -94,6 +97,7 @@ struct Blob {
   // A start gives a young blob all of its time anew, but not at the cost of a later order.
   Time owed_until = Time::min();
   Time wanted_until = Time::min();  // by a neighbour
+  Time served_at = Time::min();     // when a neighbour last had a chunk read
   // Why the disk cannot take it, if the last try has shown that.
   std::string refusal;
   // The refusal says nothing of this blob, since the disk has room for none. Readers wait for it.

@@ -43,6 +43,7 @@ Time ChunkServer::step(Time now) {
       }
       answer->is_asked = true;
       ++peer.reads;
+      if (Blob* blob = store_.find(answer->request.id)) blob->served_at = now;
       disk_.read(answer->request.id, answer->request.chunk, [this, &peer, answer](Bytes bytes) {
         --peer.reads;
         if (bytes.empty()) store_.set_suspect(answer->request.id, true);

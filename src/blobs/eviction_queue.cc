@@ -37,4 +37,10 @@ const EvictionQueue::Item* EvictionQueue::pop() {
   return first;
 }
 
+void EvictionQueue::spare_source_of(const Item& popped) {
+  shares_.erase(popped.first.source);
+  bytes_ += popped.first.ref.size;
+  ++count_;
+}
+
 }  // namespace toruscast::blobs

@@ -23,6 +23,8 @@ class EvictionQueue {
   }
   // Null if none is left. The caller may then erase that blob, but no other.
   const Item* pop();
+  // The blob that has just been popped stays, and so do the later ones of its source.
+  void spare_source_of(const Item& popped);
 
   // An earlier release has saved no seqs. Its files go first, in the order of their times.
   static auto rank(const Blob& blob) { return std::pair(blob.known_seq, blob.used_at); }

@@ -140,11 +140,20 @@ void Outbox::finish_upload(const std::shared_ptr<Outgoing>& outgoing, const Blob
   pass_gates(*outgoing);
 }
 
+uint64_t Outbox::bytes_under_way() const {
+  uint64_t bytes = 0;
+  for (const Outgoing& each : outgoing_) {
+    if (!each.is_sent() && Outgoing::kRenaming <= each.phase && each.phase <= Outgoing::kSafe)
+      bytes += each.id.ref.size;
+  }
+  return bytes;
+}
+
 // A controller that has lost its disk knows nothing of its state at first, so any value would seem
 // to fit.
 void Outbox::pass_gates(Outgoing& outgoing) {
   outgoing.waits_for_state = outgoing.slot && !gates_.knows_state(*outgoing.slot);
-  if (outgoing.waits_for_state || !gates_.may_send()) return;
+  if (outgoing.waits_for_state || !gates_.may_send(bytes_under_way())) return;
   if (outgoing.slot) check_state_limit(outgoing);
   if (outgoing.phase != Outgoing::kFailed) rename(outgoing);
 }

@@ -79,8 +79,9 @@ class Outbox {
   struct Gates {
     // Whether the store knows every value of this controller's state, apart from that key's.
     std::function<bool(const Digest& slot)> knows_state = [](const Digest&) { return true; };
-    // Whether back-pressure lets another value go.
-    std::function<bool()> may_send = [] { return true; };
+    // Whether back-pressure lets another value go, beside so many bytes of those that it has let go
+    // and whose messages are yet to follow.
+    std::function<bool(uint64_t)> may_send = [](uint64_t) { return true; };
   };
 
   // All of these must outlive it.
@@ -126,6 +127,7 @@ class Outbox {
   std::shared_ptr<Outgoing> enqueue(Outgoing request, Time now);
   void check_state_limit(Outgoing& outgoing);
   bool has_lost_room(Outgoing& outgoing);
+  uint64_t bytes_under_way() const;
   void pass_gates(Outgoing& outgoing);
   void wait_at_gates(Outgoing& outgoing, Time now);
   void rename(Outgoing& outgoing);

@@ -199,7 +199,10 @@ RangeAdvert Stream::range_for(Port port) const {
     extent.floor = std::max(extent.floor, std::min(extent.hole_end, parents_floor));
   }
   if (child_next < next_at_tick_) {
-    const double used = std::min(context_.store.retention_used_since(source(), child_next), 2.0);
+    const double used =
+        child_next < context_.store.floor(source())
+            ? 1
+            : std::min(context_.store.retention_used_since(source(), child_next), 2.0);
     if (used >= kNotableRetention || context_.now >= advertised_[port.value].tells_retention_from)
       extent.retention_used = {static_cast<uint32_t>(used * RangeAdvert::kWholeRetention)};
   }

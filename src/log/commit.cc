@@ -293,11 +293,14 @@ void SegmentedLog::note_durable(Location end) {
 // Damage may have taken the last segment's record of a promise or a staged entry. The next opening
 // writes all of those again from memory. An expired segment is a reason only if it can then go.
 // Only an opening records the clock by which segments age, so a quiet log rolls too, for as long as
-// it has entries that are to expire.
+// it has entries that are to expire. But it does not during a hold, or its files would have no
+// bound.
 bool SegmentedLog::is_roll_due(WallTime now) const {
+  const bool is_holding =
+      retention_.expired(segments_.front().written, now) && is_held(segments_.front());
   return segments_.back().damaged || last_number_ < room_from_ || is_segment_closed() ||
          (last_file_ && last_file_->header.node_key_tag != options_.node_key_tag) ||
-         (retention_.has_spanned_its_share(began_, now) &&
+         (!is_holding && retention_.has_spanned_its_share(began_, now) &&
           std::ranges::any_of(segments_, [](const Segment& each) { return each.entries > 0; })) ||
          (retention_.has_expired_segment(segments_, now) && without_unsaved_state(1) > 0);
 }

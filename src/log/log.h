@@ -101,6 +101,8 @@ struct LogOptions {
   std::function<void(const Entry&)> on_old_entry;
   // Called once all entries have been shown, and before the start writes anything.
   std::function<Result<>(const TailDamage&)> on_recovered;
+  // The limit on age leaves this entry of the source and all after it. The other limits do not.
+  std::function<Index(Source)> held_from;
 };
 
 // A commit in two steps, with a write between them that the caller may make asynchronously.

@@ -128,6 +128,17 @@ size_t SegmentedLog::segments_to_trim(WallTime now) const {
   return dispensable(retention_.surplus(segments_, now));
 }
 
+// A liar can ask for a hold, so a log without a limit on bytes grants none past half of its room.
+bool SegmentedLog::is_held(const Segment& segment) const {
+  if (!options_.held_from) return false;
+  if (options_.limits.retain_bytes == 0 && room_bytes_ && disk_bytes() > *room_bytes_ / 2)
+    return false;
+  return std::ranges::any_of(streams_, [&](const auto& each) {
+    return each.second.held().highest_in_segments_before(segment.number + 1) >=
+           options_.held_from(each.first);
+  });
+}
+
 // How many of the oldest `count` segments come before any that has the only copy of a publish id or
 // of some current state.
 size_t SegmentedLog::dispensable(size_t count) const {

@@ -240,6 +240,10 @@ Retention::Usage Retention::usage(const Segments& segments) const {
   return total;
 }
 
+bool Retention::expired(const Segment& segment, WallTime now) const {
+  return expired(segment.written, now) && !(is_held_ && is_held_(segment));
+}
+
 bool Retention::expired(WallTime written, WallTime now) const {
   return limits_.retain_age > 0s && (now - written) / 1s >= limits_.retain_age.count();
 }

@@ -24,6 +24,8 @@ class Retention {
   // As configured, but small enough that trimming one segment takes only a small part of the log.
   uint64_t segment_bytes() const { return segment_bytes_; }
 
+  // A segment for which this holds does not expire, and so neither does a later one.
+  void set_hold(std::function<bool(const Segment&)> is_held) { is_held_ = std::move(is_held); }
   void set_disk_size(uint64_t bytes) { disk_size_bytes_ = bytes; }
   // The log's files could grow to `room_bytes` before the disk is full. If the limit on bytes is
   // too high for that, a lower one counts until the next call.
@@ -75,7 +77,7 @@ class Retention {
   uint64_t lacked_share_bytes(size_t sources) const;
   // And for recent ones, or 0 if the log is too short for that to be worth its writes.
   uint64_t protected_share_bytes(size_t sources) const;
-  bool expired(const Segment& segment, WallTime now) const { return expired(segment.written, now); }
+  bool expired(const Segment& segment, WallTime now) const;
   bool expired(WallTime written, WallTime now) const;
 
  private:
@@ -89,6 +91,7 @@ class Retention {
   uint64_t least_limit() const { return std::min(limits_.retain_bytes, assured_bytes_); }
 
   LogLimits limits_;
+  std::function<bool(const Segment&)> is_held_;
   uint64_t configured_bytes_;
   uint64_t assured_bytes_;
   uint64_t target_bytes_;  // The size that the log aims at, from least_limit() to its limit.

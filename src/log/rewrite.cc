@@ -103,6 +103,7 @@ void SegmentedLog::trim_expired_copies(WallTime now) {
     if (!from.held().holds(last)) continue;
     // An entry that has since filled a hole below may have the only copy of some state.
     if (options_.keep_from && last >= options_.keep_from(source)) continue;
+    if (options_.held_from && last >= options_.held_from(source)) continue;
     const std::optional<Location> page = from.held().missing_page(last);
     if (!page || reader_.load_page(segments_, *page, from.held())) from.trim_through(last);
   }

@@ -30,6 +30,7 @@ SegmentedLog::SegmentedLog(Disk& disk, LogOptions options, Recovered recovered, 
   for (const auto& [source, stream] : streams_) {
     if (stream.newest()) newest_bytes_ += EntryCache::cost(*stream.newest());
   }
+  retention_.set_hold(std::bind_front(&SegmentedLog::is_held, this));
 }
 
 void SegmentedLog::set_sources(const LogOptions& options) {

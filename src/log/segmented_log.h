@@ -241,6 +241,7 @@ class SegmentedLog final : public Log {
   void add_checkpoint();
   void advance_scan_from();
   std::optional<SegmentNumber> last_to_save_ids_of(WallTime now) const;
+  bool is_held(const Segment& segment) const;
   size_t dispensable(size_t count) const;
   size_t without_unsaved_ids(size_t count) const;
   size_t without_unsaved_state(size_t count) const;

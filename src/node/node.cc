@@ -652,6 +652,12 @@ double Node::retention_used(Source source) const {
   return stream ? stream->retention_used() : 0;
 }
 
+std::optional<Index> Node::neighbours_next(Port port, Source source) const {
+  Stream* stream = parts_->find(source);
+  if (!stream || !stream->relay().child(port).is_open()) return std::nullopt;
+  return stream->relay().child(port).next();
+}
+
 Urgency Node::take_urgency() {
   Urgency urgency = std::exchange(parts_->context.urgency, {});
   if (const Replicator* replicator = parts_->proposer ? parts_->proposer->replicator() : nullptr) {

@@ -123,6 +123,8 @@ class Node final : public LinkListener {
   Duration least_round_trip() const;
   // See Stream::retention_used().
   double retention_used(Source source) const;
+  // The first entry of the source that this neighbour last said it lacks, while its window is open.
+  std::optional<Index> neighbours_next(Port port, Source source) const;
   // Null unless this node is a neighbour of that revoked controller, and has stopped voting.
   StoppedAcceptor* stopped_acceptor(Source source);
   // The scheduler, through which the parts beside the protocol send their frames too.

@@ -112,6 +112,7 @@ void LargeValues::make_room_for_start(Disk& log_disk, const LogLimits& limits) {
 }
 
 void LargeValues::start(Node& node, const Quorum& quorum, Time now) {
+  node_ = &node;
   quorum_ = &quorum;
   store_.start(
       [this](Source source) {
@@ -184,6 +185,15 @@ Time LargeValues::step(Time now) {
 
 bool LargeValues::hears_quorum(Time now) const {
   return quorum_->heard_since(now - kFreshFor) >= quorum_->size();
+}
+
+Index LargeValues::first_unreached(Source source) const {
+  Index first(UINT64_MAX);
+  for (Port port; node_ && port.value < settings_.shape.links(); ++port) {
+    const std::optional<Index> next = node_->neighbours_next(port, source);
+    if (next && *next >= log_->floor(source)) first = std::min(first, *next);
+  }
+  return first;
 }
 
 // Any round's report may confirm any seq in its range, so that has no value which is not here.

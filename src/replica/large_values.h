@@ -88,6 +88,7 @@ class LargeValues final : public read::ValueSupply, private blobs::BlobHost {
   bool has_whole_table(Source source, Seq seq) const override;
   bool is_staged(const blobs::BlobId& id) const override;
   bool hears_quorum(Time now) const override;
+  Index first_unreached(Source source) const override;
   LogRoom log_room() const override { return budget_.log_room(); }
   void shrink_log(uint64_t free_bytes) override { budget_.shrink_log(free_bytes); }
   void cap_log(uint64_t bytes) override { budget_.cap_log(bytes); }
@@ -97,6 +98,7 @@ class LargeValues final : public read::ValueSupply, private blobs::BlobHost {
   const state::Keeper& keeper_;
   DiskBudget& budget_;
   Log* log_ = nullptr;
+  const Node* node_ = nullptr;
   const Quorum* quorum_ = nullptr;
   blobs::BlobStore store_;
   std::optional<blobs::BlobService> service_;

@@ -84,6 +84,10 @@ Result<> Replica::open_log(LogOptions options, WallTime now) {
   };
   if (large_values_)
     options.show_from = std::bind_front(&LargeValues::first_lacking, large_values_.get());
+  if (limits.retain_age > 0s) {
+    holds_.emplace(settings_.shape.links(), limits.retain_age);
+    options.held_from = std::bind_front(&RetentionHolds::first_held, &*holds_);
+  }
   options.settled = [this](Source source) {
     return quorum_ ? quorum_->settled_anywhere(source) : Index();
   };
@@ -272,8 +276,8 @@ void Replica::equip_controller() {
       std::bind_front(&VersionMarks::last_seq_before, &version_marks_, *own)};
   if (large_values_) {
     parts.blobs = {&large_values_->store(), large_values_->outbox(), options_.blob_disk};
-    large_values_->outbox()->gates().may_send = [this] {
-      return !clerk_->back_pressure() || clerk_->back_pressure()->may_send_value();
+    large_values_->outbox()->gates().may_send = [this](uint64_t bytes_under_way) {
+      return !clerk_->back_pressure() || clerk_->back_pressure()->may_send_value(bytes_under_way);
     };
   }
   standby_ = std::make_unique<standby::StandbyService>(parts);
@@ -399,6 +403,7 @@ Time Replica::step(Time now) {
   if (manifests_ && !manifests_->queued().changes().empty() && mark_queued_revocations())
     node_->adopt(settings_, now);
   if (large_values_) wake = std::min(wake, large_values_->step(now));
+  if (holds_) holds_->step({settings_, *node_, *log_, large_values_.get()}, now);
   if (standby_) wake = std::min(wake, standby_->step(now));
   if (settle_window_) wake = std::min(wake, settle_window_->step(now));
   if (publishes_) publishes_->step(now);

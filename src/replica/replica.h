@@ -11,6 +11,7 @@
 #include "replica/large_values.h"
 #include "replica/lost_disk_mark.h"
 #include "replica/pacer.h"
+#include "replica/retention_holds.h"
 #include "replica/settle_window.h"
 #include "results/logged_results.h"
 #include "results/record_file.h"
@@ -129,6 +130,7 @@ class Replica {
   DiskBudget disk_budget_;
 
   std::unique_ptr<state::Keeper> keeper_;
+  std::optional<RetentionHolds> holds_;  // if the log has a limit on age
   std::unique_ptr<Log> log_;
   VersionMarks version_marks_;
   std::unique_ptr<results::RecordFile> version_marks_file_;

@@ -61,7 +61,6 @@ void BackPressure::set_rates(uint64_t guaranteed_bytes_per_s, uint64_t site_byte
   options_.guaranteed_bytes_per_s = guaranteed_bytes_per_s;
   options_.site_bytes_per_s = site_bytes_per_s;
   options_.own_part = own_part;
-  guarantee_.set_rate(double(guaranteed_bytes_per_s));
   site_rate_.set_own_part(own_part);
   site_rate_.set_rate(double(site_bytes_per_s));
   values_.set_rates(rates_of(options_));
@@ -87,6 +86,17 @@ bool BackPressure::has_room() const {
   return guarantee_.has_tokens() || double(fill_) < std::min(backstops_.cluster, backstop_of_few());
 }
 
+// One or two nodes could be lying about their pace, and so are owed only the declared rate.
+void BackPressure::fit_guarantee() {
+  const double overdrawn_from = double(fill_) - kOverdraft * double(options_.window_bytes);
+  auto rate = double(options_.guaranteed_bytes_per_s);
+  if (backstops_.slowest <= overdrawn_from)
+    rate = std::min(rate, double(options_.site_bytes_per_s) / double(controllers_));
+  if (backstops_.cluster <= overdrawn_from) rate = std::min(rate, bearable_bytes_per_s_);
+  guarantee_.set_rate(rate);
+  guarantee_.refill(0s);
+}
+
 bool BackPressure::may_admit(size_t undelivered_bytes) {
   if (undelivered_bytes >=
       most_undelivered_bytes(options_.window_bytes, controllers_at_a_neighbour_))
@@ -99,7 +109,8 @@ bool BackPressure::is_overloaded() const {
   return overload_.is_in_force() && now_ < held_back_at_ + kHeldBackLingers;
 }
 
-bool BackPressure::may_send_value() {
+bool BackPressure::may_send_value(uint64_t bytes_under_way) {
+  values_.set_under_way(bytes_under_way);
   const bool may_send = values_.may_send(few(), hidden_position_);
   has_refused_value_ |= !may_send;
   return may_send;
@@ -114,7 +125,14 @@ void BackPressure::note_value(Seq seq, uint64_t bytes) {
 // Where the logs also trim by age, the time that a node needs matters, and rates count full sizes.
 void BackPressure::note_admitted(Seq seq, size_t bytes, size_t stored_bytes, bool opens_entry) {
   if (first_admitted_ == Seq() && options_.was_backlogged) overload_.resume(now_);
-  if (first_admitted_ == Seq()) first_admitted_ = seq;
+  if (first_admitted_ == Seq()) {
+    first_admitted_ = seq;
+    // An earlier run may just have spent these tokens.
+    if (seq > Seq(1)) {
+      guarantee_.drain();
+      site_rate_.drain();
+    }
+  }
   last_admitted_ = seq;
   totals_.add(seq, total_ - totals_.end());
   total_ += bytes;
@@ -131,6 +149,7 @@ void BackPressure::note_admitted(Seq seq, size_t bytes, size_t stored_bytes, boo
   add_to_own_share(stored_bytes + (opens_entry ? kMostEntryPaddingBytes : 0), /*is_own=*/true);
   fill_after_own_ = fill_;
   if (has_open_backstops_) update_backstops();
+  fit_guarantee();
   guarantee_.charge(bytes);
   site_rate_.charge_own(bytes);
   overload_.charge_own(bytes);
@@ -174,7 +193,9 @@ void BackPressure::note_lacking(uint64_t entries) {
 }
 
 Time BackPressure::step(Time now, Seq committed) {
-  const Duration passed = now - std::exchange(now_, now);
+  // No time has passed at the first step, or it would pay for all that the last run has left.
+  const Duration passed = now_ == Time() ? Duration() : now - now_;
+  now_ = now;
   committed_ = committed;
   has_other_entries_ = false;
   if (now >= next_sample_at_) {
@@ -193,6 +214,7 @@ Time BackPressure::step(Time now, Seq committed) {
     obeyed_backstop_ = backstop_of_few();
   }
 
+  fit_guarantee();
   guarantee_.refill(passed);
   // A node that takes just the declared rate lacks all of a burst, so the logs must hold that.
   const auto window = double(options_.window_bytes);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -28,7 +29,8 @@ namespace toruscast::rollcall {
 //
 // As many nodes as the fault budget may be lying. So the backstops of that many, the slowest *few*,
 // bind only above the site's declared rate, or above half of what an overloaded cluster takes.
-// Whatever the backstops are, the controller may send at its guaranteed rate.
+// Whatever the backstops are, the controller may send at its guaranteed rate, or at what the nodes
+// can bear of that.
 class BackPressure final : public AdmissionControl {
  public:
   struct Options {
@@ -41,6 +43,7 @@ class BackPressure final : public AdmissionControl {
     bool has_backstop = true;     // false if the logs keep less than that window
     Duration retain_age{};        // or 0 if the logs have no such limit
     bool was_backlogged = false;  // The controller's last run ended while it was held back.
+    bool has_history = false;     // Its log shows that the cluster was at work before this start.
   };
 
   struct Status {
@@ -76,8 +79,9 @@ class BackPressure final : public AdmissionControl {
   // Call now and then with how many such entries a quorum has, and this node has yet to decide.
   void note_lacking(uint64_t entries);
 
-  // Whether another large value may be offered. If not, ask again after the next step.
-  bool may_send_value();
+  // Whether another large value may be offered. If not, ask again after the next step. The bytes
+  // are those of the values that are offered already.
+  bool may_send_value(uint64_t bytes_under_way = 0);
   // Call for each large value in an entry that this node decides, of its own stream or another.
   void note_value(Seq seq, uint64_t bytes);
   void note_other_value(uint64_t bytes) { values_.note_other_value(bytes); }
@@ -95,6 +99,8 @@ class BackPressure final : public AdmissionControl {
     controllers_ = count;
     controllers_at_a_neighbour_ = at_a_neighbour;
   }
+  // From level 4 on, the calls tell a node that is off from one that is slow to answer.
+  void set_down_nodes_reported(bool are_reported) { are_down_nodes_reported_ = are_reported; }
   // How much of this controller's large values a node may lack.
   void set_value_share(ValueBackstop::Share share) { values_.set_share(share); }
 
@@ -120,6 +126,8 @@ class BackPressure final : public AdmissionControl {
   // A node whose lag is unknown may be at its backstop already, and gets only this part of a
   // window.
   static constexpr double kPartBeforeReport = 1.0 / 8;
+  // The guaranteed rate may take a node past its backstop by this part of a window.
+  static constexpr double kOverdraft = 1.0 / 8;
   // Other streams' bytes add only this much to the fill. So together they may use seven eighths of
   // what the logs are sure to keep. The busiest controller is thus the first to wait, and each has
   // a share of the logs that follows its use.
@@ -165,14 +173,16 @@ class BackPressure final : public AdmissionControl {
     bool is_hidden : 1 = false;
     bool is_gone : 1 = false;  // it has no backstop
     bool is_slow : 1 = false;  // it is halfway to its backstop, and not just catching up
-    uint8_t untold : 4 = 0;    // a bit for each GivenUp that take_given_up() has yet to tell
-    uint8_t told : 4 = 0;      // and for each that has come up since the node was last well
+    bool lagged_before_start : 1 = false;  // by its last report to an earlier run
+    uint8_t untold : 4 = 0;  // a bit for each GivenUp that take_given_up() has yet to tell
+    uint8_t told : 4 = 0;    // and for each that has come up since the node was last well
   };
 
   size_t few() const { return options_.fault_budget; }
   size_t minority() const;
   double backstop_of_few() const;
   bool has_room() const;
+  void fit_guarantee();
   Time next_round_at() const;
   Time next_room() const;
 
@@ -182,10 +192,15 @@ class BackPressure final : public AdmissionControl {
   double backstop_of(const Follower& node) const;
   bool is_savable(const Follower& node) const;
   bool has_joined_late() const;
+  bool is_awaited(const Follower& node) const;
+  double withheld_before_report(const Follower& node) const;
   void update_backstops();
+  double bearable_rate(const std::function<bool(NodeId)>& is_at_risk) const;
+  void update_bearable_rates();
 
   const Round* find_round(uint32_t number) const;
-  bool take_report(Follower& node, const Position& report);
+  bool is_news(const Follower& node, const Position& report) const;
+  void take_report(Follower& node, const Position& report);
   double usual_window(const Follower& node) const;
   double stated_backstop(const Follower& node, const RetentionReport& report,
                          const Round& round) const;
@@ -199,6 +214,7 @@ class BackPressure final : public AdmissionControl {
   Options options_;
   size_t controllers_ = 1;
   size_t controllers_at_a_neighbour_ = 1;
+  bool are_down_nodes_reported_ = false;
   Time now_;
   uint64_t fill_ = 0;
   std::array<uint64_t, 2> earlier_fills_{};  // at the last two samples, the older first
@@ -217,6 +233,7 @@ class BackPressure final : public AdmissionControl {
   Seq last_noted_;  // by note_own_entry()
 
   TokenBucket guarantee_;
+  double bearable_bytes_per_s_ = kNever;
   SharedRate site_rate_;
   OverloadFloor overload_;
   ValueBackstop values_;

@@ -26,13 +26,16 @@ constexpr size_t kSilentMinority = 3;
 constexpr float kSilentPatienceS = 3;
 // It waits longer for a node that answers, or that was lagging when it last did.
 constexpr float kPatienceS = 10;
-// The time in which a controller was quiet, and did not call, is held against nobody.
-constexpr Duration kLongestCountedGap = 4s;
+// A longer round, or gap between two, shows that the controller was paused or quiet. That time is
+// held against nobody.
+constexpr Duration kLongestCountedTime = 4s;
 // No node fetches more of a source's large values at a time.
 constexpr uint64_t kMostFetchedBytes = 2304 * MiB;
-// A node that has not reported yet may be at its backstop already, from before the controller's
-// start. It is trusted with only kPartBeforeReport, until it has been silent for this long.
+// Below level 4, a node that has not reported this long after the first call is taken to be off.
 constexpr float kFirstReportWaitS = 1;
+// Past their overdraft, the guaranteed rates add up to this part of the slow nodes' pace at most.
+// Those of the large values may take as much again.
+constexpr double kGuaranteedPartOfPace = 1.0 / 3;
 // A node may lack as much as it takes in this part of the time for which the logs keep an entry.
 constexpr double kPartOfRetainAge = 1.0 / 4;
 // However much the logs keep, no more than a minority of the nodes may lack more than this.
@@ -134,7 +137,23 @@ bool BackPressure::is_savable(const Follower& node) const {
 // If so, it cannot know whether an unheard node was lagging already.
 bool BackPressure::has_joined_late() const {
   const uint64_t before_own = first_admitted_ == Seq() ? fill_ : fills_.after(first_admitted_);
-  return first_admitted_ > Seq(1) || before_own > options_.window_bytes / 4;
+  return options_.has_history || first_admitted_ > Seq(1) || before_own > options_.window_bytes / 4;
+}
+
+// Whether its first report is yet to come, and it is not known to be off.
+bool BackPressure::is_awaited(const Follower& node) const {
+  return node.round == 0 && !node.is_gone &&
+         (are_down_nodes_reported_ || node.waited_s < kFirstReportWaitS);
+}
+
+// Whatever a run sends before it has heard of a node comes on top of what earlier runs have sent.
+// So it gets nothing until the first call has shown which nodes told those runs that they lag.
+double BackPressure::withheld_before_report(const Follower& node) const {
+  if (node.round != 0) return 0;
+  const bool has_called = last_round_ > uint32_t{is_in_round_};
+  const bool may_be_at_backstop =
+      node.lagged_before_start || (are_down_nodes_reported_ && !has_called && has_joined_late());
+  return (may_be_at_backstop ? 1 + kOverdraft : 1 - kPartBeforeReport) * window_of(node);
 }
 
 void BackPressure::update_backstops() {
@@ -147,26 +166,26 @@ void BackPressure::update_backstops() {
   for (const Follower& node : followers_.empty() ? std::span(&kUnheard, 1) : followers_) {
     const double backstop = backstop_of(node);
     has_open_backstops_ |= node.decided >= last_admitted_;
-    const double distrust = node.round == 0 ? (1 - kPartBeforeReport) * window_of(node) : 0;
-    // After a restart under overload, many nodes are at their backstops and slow to report.
-    // Some nodes are always off, so a minority gets more trust, and soon all of it.
-    const double if_unheard = has_joined_late() ? distrust : 0;
+    const double distrust = withheld_before_report(node);
+    // Some nodes are always off, so only those that are awaited count among fewer than a minority.
+    const double if_unheard = has_joined_late() || node.lagged_before_start ? distrust : 0;
     const double binding = node.is_hidden && !node.lags ? kNever : backstop;
-    const double if_among_some = node.waited_s < kSilentPatienceS ? if_unheard / 2 : 0;
-    among_some.emplace_back(node.grace_s > 0 ? kNever : binding - if_among_some, window_of(node));
+    const bool is_taken_for_off = node.round == 0 && !is_awaited(node);
+    among_some.emplace_back(node.grace_s > 0 || is_taken_for_off ? kNever : binding - if_unheard,
+                            window_of(node));
     const double lead = std::max<double>(kMostLeadBytes, node.allowed_lag);
     among_many.emplace_back(binding == kNever
                                 ? kNever
                                 : std::min(binding - if_unheard, fill_at_first_lacked(node) + lead),
                             std::min(window_of(node), lead));
-    const bool is_awaited = node.round == 0 && node.waited_s < kFirstReportWaitS;
     if (is_savable(node)) {
       const double window = std::min(window_of(node), double(options_.window_bytes));
       backstops_.savable = std::min(backstops_.savable, backstop);
-      backstops_.overload =
-          std::min(backstops_.overload, backstop - (is_awaited ? 1 : kSlackInOverload) * window);
+      backstops_.overload = std::min(backstops_.overload,
+                                     backstop - (is_awaited(node) ? 1 : kSlackInOverload) * window);
     }
-    backstops_.slowest = std::min(backstops_.slowest, is_awaited ? backstop - distrust : backstop);
+    backstops_.slowest =
+        std::min(backstops_.slowest, is_awaited(node) ? backstop - distrust : backstop);
   }
   const std::pair of_many = nth_lowest(among_many, minority());
   backstops_.many = of_many.first;
@@ -177,6 +196,29 @@ void BackPressure::update_backstops() {
   }
 }
 
+// The most that each controller may send whatever these nodes lack, if all but a few are to gain.
+double BackPressure::bearable_rate(const std::function<bool(NodeId)>& is_at_risk) const {
+  std::vector<uint8_t> paces;
+  for (NodeId id; id.value < followers_.size(); ++id) {
+    const Follower& node = followers_[id.value];
+    if (node.pace > 0 && !node.is_gone && is_at_risk(id)) paces.push_back(node.pace);
+  }
+  if (paces.size() <= few()) return kNever;
+  const auto pace = double(RetentionReport::bytes_of(nth_lowest(paces, few())));
+  return kGuaranteedPartOfPace * pace / double(controllers_);
+}
+
+void BackPressure::update_bearable_rates() {
+  const double at_risk_up_to = std::max(backstops_.cluster, double(fill_));
+  bearable_bytes_per_s_ = bearable_rate([&](NodeId id) {
+    const Follower& node = followers_[id.value];
+    return backstop_of(node) - withheld_before_report(node) <= at_risk_up_to;
+  });
+  const double of_values = bearable_rate([this](NodeId id) { return values_.is_laggard(id); });
+  values_.set_guarantee(std::min({double(options_.guaranteed_bytes_per_s), of_values,
+                                  double(options_.site_bytes_per_s) / double(controllers_)}));
+}
+
 const BackPressure::Round* BackPressure::find_round(uint32_t number) const {
   const uint32_t age = last_round_ - number;
   return age < rounds_.size() ? &rounds_[rounds_.size() - 1 - age] : nullptr;
@@ -185,9 +227,15 @@ const BackPressure::Round* BackPressure::find_round(uint32_t number) const {
 bool BackPressure::end_round(std::span<const std::optional<Position>> positions, Time now) {
   is_in_round_ = false;
   const Time begun = rounds_.back().begun;
-  const float round_s = std::max(seconds(now - begun), 0.001f);
-  const float gap_s =
-      seconds(std::min(begun - std::exchange(last_round_ended_, now), kLongestCountedGap));
+  // A controller that is paused or cut off hears nobody, and the nodes are not to blame for that.
+  size_t answers = 0;
+  for (size_t id = 0; id < followers_.size(); ++id)
+    answers += positions[id] && is_news(followers_[id], *positions[id]);
+  const auto counted_s = [&](Duration time) {
+    return answers > few() + 1 ? seconds(std::clamp<Duration>(time, 1ms, kLongestCountedTime)) : 0;
+  };
+  const float round_s = counted_s(now - begun);
+  const float gap_s = counted_s(begun - std::exchange(last_round_ended_, now));
 
   size_t missing = 0;
   size_t late = 0;
@@ -199,7 +247,14 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
     const bool was_gone = node.is_gone;
     const Seq had = node.decided;
     const std::optional<Position>& position = positions[id.value];
-    node.is_silent = !position || !take_report(node, *position);
+    const bool has_news = position && is_news(node, *position);
+    if (has_news) take_report(node, *position);
+    node.is_silent = !has_news;
+    if (position && position->is_down && !node.lacks_any) node.is_gone = true;
+    if (node.round == 0 && position && position->retention) {
+      node.pace = std::max<uint8_t>(position->retention->pace, 1);
+      node.lagged_before_start = position->retention->used > 0;
+    }
     if (!node.is_silent) node.is_hidden = position->is_hidden;
     if (node.waited_s >= patience_s(node) && !node.is_silent) give_up(node, GivenUp::kStandsStill);
     if (node.waited_s >= patience_s(node)) node.is_gone = true;
@@ -220,7 +275,7 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
       const uint64_t in_time =
           options_.retain_age > 0s ? uint64_t(usual_window(node)) / controllers_ : UINT64_MAX;
       // A node that is off must not keep the first values after a start waiting.
-      const bool is_unheard = node.round == 0 && node.waited_s >= kFirstReportWaitS;
+      const bool is_unheard = node.round == 0 && !is_awaited(node);
       const Seq at_start = first_admitted_ > Seq() ? first_admitted_ - 1 : committed_;
       values_.note_position(id, is_unheard ? at_start : node.decided,
                             was_gone || node.decided < had, in_time);
@@ -231,6 +286,7 @@ bool BackPressure::end_round(std::span<const std::optional<Position>> positions,
   if (awaited > few() && (!earlier || earlier->committed == committed_)) call_again_soon();
   const bool was_at_backstop = double(fill_) >= backstops_.savable;
   update_backstops();
+  update_bearable_rates();
   if (double(rounds_.back().fill) < backstops_.cluster) {
     for (Follower& node : followers_) note_left_behind(node);
   }
@@ -281,12 +337,16 @@ void BackPressure::measure_cluster(bool was_at_backstop) {
   }
 }
 
-// False if it is no newer than the last. The lag is measured as of when the report's own round
-// began. So however long the report took, it cannot make the node look slow.
-bool BackPressure::take_report(Follower& node, const Position& report) {
+bool BackPressure::is_news(const Follower& node, const Position& report) const {
+  const uint32_t round = last_round_ - report.rounds_ago;
+  return !report.is_down && find_round(round) && static_cast<int32_t>(round - node.round) > 0;
+}
+
+// The lag is measured as of when the report's own round began. So however long the report took, it
+// cannot make the node look slow.
+void BackPressure::take_report(Follower& node, const Position& report) {
   const uint32_t round_number = last_round_ - report.rounds_ago;
   const Round* round = find_round(round_number);
-  if (!round || static_cast<int32_t>(round_number - node.round) <= 0) return false;
   // A liar that claimed messages which are yet to come would have each of them cost a recount.
   const Seq decided = std::min(past_jumps(report.decided), std::max(last_admitted_, committed_));
   const auto window = float(options_.window_bytes);
@@ -344,6 +404,7 @@ bool BackPressure::take_report(Follower& node, const Position& report) {
                                          was_away ? 0 : taken, retained, window);
   node.stated_backstop =
       report.retention ? stated_backstop(node, *report.retention, counts_from) : kNever;
+  node.lagged_before_start = false;
   node.lacks_any = node.lags || (report.retention && report.retention->used > 0);
   node.is_slow = node.lacks_any && node.allowed_lag <= window &&
                  backstop_of(node) < double(round->fill) + usual_window(node) / 2;
@@ -360,7 +421,6 @@ bool BackPressure::take_report(Follower& node, const Position& report) {
     node.waited_s = 0;
     node.is_gone = false;
   }
-  return true;
 }
 
 // A node decides nothing while its disk writes a full backlog, and that disk need be no quicker

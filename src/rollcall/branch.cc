@@ -72,25 +72,28 @@ bool Branch::hear(Port port, const RollAnswer& answer) {
   return true;
 }
 
-Time Branch::step(Time now, Ports up, const std::function<Bytes(Round, Seq)>& own_report) {
+Time Branch::step(Time now, LinkStates links, const std::function<Bytes(Round, Seq)>& own_report) {
   waits_for_room_ = false;
   if (stage_ == Accept::kResting && called_ && now >= next_round_at_) {
     begin(now, own_report(*called_, seq_));
   }
   if (stage_ == Accept::kCollecting) {
-    if (const Time give_up_at = collect(up); now < give_up_at) return give_up_at;
+    if (const Time give_up_at = collect(links.up); now < give_up_at) return give_up_at;
+    // The root's own links say nothing of the other nodes.
+    if (parent_ && question_ == kRetentionQuestion) mark_cut_off(links.long_down);
     stage_ = Accept::kAnswering;
   }
   if (stage_ == Accept::kAnswering) {
-    waits_for_room_ = parent_ && has_port(up, *parent_) && !answer();
+    waits_for_room_ = parent_ && has_port(links.up, *parent_) && !answer();
     if (waits_for_room_) return Time::max();
     stage_ = Accept::kResting;
   }
 
   if (called_) return next_round_at_;
   const Time keep_until = begun_ + patience_ * height_ + interval() + kKeepReports;
-  if (now >= keep_until) reports_ = Bytes();
-  return reports_.empty() ? Time::max() : keep_until;
+  if (now < keep_until && !reports_.empty()) return keep_until;
+  if (!has_lagging_node()) reports_ = Bytes();
+  return Time::max();
 }
 
 void Branch::begin(Time now, ByteSpan own_report) {
@@ -123,6 +126,25 @@ Time Branch::collect(Ports up) {
     child.called = true;
   }
   return give_up_at;
+}
+
+void Branch::mark_cut_off(Ports long_down) {
+  for (const Stretch& child : children_) {
+    if (!has_port(long_down, child.port)) continue;
+    Bytes mark;
+    append_report(mark, PositionReport::cut_off(round_));
+    for (uint32_t place = child.first; place < child.first + child.count; ++place)
+      copy_bytes(mark, reports_.data() + place * mark.size());
+  }
+}
+
+bool Branch::has_lagging_node() const {
+  if (question_ != kRetentionQuestion) return false;
+  for (size_t place = 0; place < reports_.size() / report_bytes(question_); ++place) {
+    const PositionReport report = read_position(reports_, place, question_);
+    if (report.retention->used > 0 && !report.is_cut_off()) return true;
+  }
+  return false;
 }
 
 // True once it has all been sent.

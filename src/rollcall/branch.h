@@ -44,15 +44,20 @@ class Branch {
   // False if it is not from a child, or reaches beyond that child's stretch.
   bool hear(Port port, const RollAnswer& answer);
 
-  // `up` are the links that are. Returns when to call it again.
-  Time step(Time now, Ports up, const std::function<Bytes(Round, Seq)>& own_report);
+  struct LinkStates {
+    Ports up = 0;
+    Ports long_down = 0;
+  };
+  // Returns when to call it again.
+  Time step(Time now, LinkStates links, const std::function<Bytes(Round, Seq)>& own_report);
 
   bool is_busy() const { return called_ || stage_ != Accept::kResting; }
   // Whether it has a frame for a link that had no room at the last step. Otherwise it needs the
   // next step only after a call, an answer or a change of the links, or at the time that step()
   // gave.
   bool waits_for_room() const { return waits_for_room_; }
-  // The latest that was heard of each node, in this round or an earlier. Freed when calls stop.
+  // The latest that was heard of each node, in this round or an earlier. Freed when calls stop,
+  // unless a node has said that it lags: a controller that restarts must hear of that at once.
   ByteSpan reports() const { return reports_; }
   // The least time between two rounds.
   Duration interval() const;
@@ -70,7 +75,9 @@ class Branch {
 
   void begin(Time now, ByteSpan own_report);
   Time collect(Ports up);
+  void mark_cut_off(Ports long_down);
   bool answer();
+  bool has_lagging_node() const;
 
   const Source source_;
   const Question question_;

@@ -1,5 +1,6 @@
 #include "rollcall/clerk.h"
 
+#include <ranges>
 #include <utility>
 
 #include "base/prefetch.h"
@@ -24,6 +25,10 @@ constexpr uint64_t kLeastHistoryBytes = kLeastShareBytes / 8 * 5;
 
 // A report that is more rounds old than this says nothing of where its node is now.
 constexpr uint32_t kRecentRounds = 8;
+// A node whose links have been down for this long is off, and not just slow to answer.
+constexpr Duration kLongDown = 3s;
+// A controller whose log holds this part of its history has started in a cluster that is at work.
+constexpr double kLogInUse = 1.0 / 8;
 constexpr Duration kGivenUpInterval = 30s;
 constexpr Duration kLookAtStreamsInterval = 200ms;
 
@@ -79,6 +84,7 @@ void Clerk::adopt() {
   back_pressure_->set_controllers(
       std::ranges::count_if(settings_.controllers, &Controller::is_running),
       most_controllers_at_a_neighbour(settings_));
+  back_pressure_->set_down_nodes_reported(pressure_question() == kRetentionQuestion);
 }
 
 void Clerk::begin_calling(double own_part) {
@@ -105,7 +111,8 @@ void Clerk::begin_calling(double own_part) {
                             .own_part = own_part,
                             .window_bytes = std::max(history_bytes_ / 2, kLeastShareBytes),
                             .retain_age = settings.retain_age,
-                            .was_backlogged = reporter_.is_backlogged(own_->source)});
+                            .was_backlogged = reporter_.is_backlogged(own_->source),
+                            .has_history = reporter_.retention_used() > kLogInUse});
 }
 
 void Clerk::set_history_bytes(uint64_t bytes) {
@@ -146,10 +153,11 @@ void Clerk::fit_to_retention() {
   const uint64_t share = bytes / 2 / sources;
   // Each source is sure of an equal part of the room for values. And while a node fetches what it
   // lacks of those, its log may take as many bytes again.
+  const uint64_t room = value_bytes / sources;
+  const uint64_t value_share =
+      std::min(room / 2, std::clamp(share, kLeastShareBytes, kMostValueShareBytes));
   back_pressure_->set_value_share(
-      {std::min(value_bytes / 2 / sources,
-                std::clamp(share, kLeastShareBytes, kMostValueShareBytes)),
-       kept_values().count / 2 / sources});
+      {value_share, kept_values().count / 2 / sources, room - value_share});
   back_pressure_->set_window(std::max(bytes / 2, kLeastShareBytes), bytes >= kLeastHistoryBytes);
 }
 
@@ -184,6 +192,20 @@ void Clerk::set_up(Ports up) {
   up_ = up;
   stirred_ = true;
   for (Place& place : calls_) place.wake_at = Time::min();
+}
+
+void Clerk::date_down_links(Time now) {
+  for (Port port; port.value < settings_.shape.links(); ++port) {
+    std::optional<Time>& since = down_since_[port.value];
+    since = has_port(up_, port) ? std::nullopt : std::optional(since.value_or(now));
+  }
+}
+
+Ports Clerk::long_down_links(Time now) const {
+  Ports ports = 0;
+  for (size_t port = 0; port < settings_.shape.links(); ++port)
+    ports |= (down_since_[port] && now >= *down_since_[port] + kLongDown) << port;
+  return ports;
 }
 
 bool Clerk::receive(Port port, ByteSpan bytes) {
@@ -242,6 +264,7 @@ Time Clerk::step(Time now) {
   if (!calls_.empty() && now >= look_at_streams_at_) look_at_streams(now);
   if (stirred_ || now >= wake_at_) {
     stirred_ = false;
+    date_down_links(now);
     wake_at_ = Time::max();
     for (Place& place : calls_) step_calls(place, now);
   }
@@ -331,9 +354,10 @@ void Clerk::step_calls(Place& place, Time now) {
     };
     place.wake_at = Time::max();
     calls.is_busy = place.waits_for_room = false;
+    const Branch::LinkStates links{up_, long_down_links(now)};
     for (std::optional<Branch>& branch : calls.branches) {
       if (!branch) continue;
-      place.wake_at = std::min(place.wake_at, branch->step(now, up_, own_report));
+      place.wake_at = std::min(place.wake_at, branch->step(now, links, own_report));
       calls.is_busy |= branch->is_busy();
       place.waits_for_room |= branch->waits_for_room();
     }
@@ -381,8 +405,10 @@ void Clerk::finish_positions(Time now) {
     // Behind a plane that is off, a healthy node is reached by only one or two trees.
     const std::optional<Position> tagged = tagged_position_of(node, committed);
     if (tagged) positions.back() = tagged;
-    for (const Position& version : versions) {
-      if (version.rounds_ago > kRecentRounds) continue;
+    const auto is_recent = [](const Position& each) { return each.rounds_ago <= kRecentRounds; };
+    if (!tagged && std::ranges::none_of(versions, is_recent) && is_cut_off(node))
+      positions.back() = Position{.is_down = true};
+    for (const Position& version : versions | std::views::filter(is_recent)) {
       wants_tags = true;
       if (!tagged && version.decided >= trimmed)
         hidden = std::min(version.decided, hidden.value_or(version.decided));
@@ -421,10 +447,22 @@ std::span<Position> Clerk::positions_of(NodeId node, Seq committed,
     const PositionReport report = read_position(reports, place_of(node, tree), question);
     const Round round =
         key_places_.empty() ? report.round : round_of_tagged(report, positions_.begun);
-    if (report.is_filled())
+    if (report.is_filled() && !report.is_cut_off())
       room[count++] = position_in(report, positions_.begun - round, committed);
   }
   return std::span(room).first(count);
+}
+
+bool Clerk::is_cut_off(NodeId node) const {
+  size_t trees = 0;
+  for (size_t tree = 0; tree < settings_.shape.links(); ++tree) {
+    const ByteSpan reports = positions_.calls->branches[tree]->reports();
+    if (reports.empty()) continue;
+    const PositionReport report =
+        read_position(reports, place_of(node, tree), positions_.calls->question);
+    trees += report.is_cut_off() && positions_.begun - report.round <= kRecentRounds;
+  }
+  return trees >= enough(node);
 }
 
 // That of the key with which this controller signs, or 0 if it shares no keys with the nodes. The

@@ -28,6 +28,8 @@ class Reporter {
   virtual Seq trimmed(Source source) const = 0;
   // The first thing of the source that this node lacks: an entry, or else a large value.
   virtual RetentionGauge::Lack lack(Source source) const { return {source}; }
+  // How much of its history this node's log holds by now.
+  virtual double retention_used() const { return 0; }
   // Whether the source's newest entry in this node's log was sent while it was held back.
   virtual bool is_backlogged(Source) const { return false; }
   // To this node's neighbours, or zero if it is not known. Neither queues nor liars may raise it.
@@ -128,6 +130,8 @@ class Clerk final : public Service {
   Place* find_place(Source source, Question question);
   Place& place_of(const Controller& controller, Question question);
   void set_up(Ports up);
+  void date_down_links(Time now);
+  Ports long_down_links(Time now) const;
   Branch& branch(Calls& calls, Tree tree);
   bool take(Port port, const RollCall& call);
   bool take(Port port, const RollAnswer& answer);
@@ -142,6 +146,7 @@ class Clerk final : public Service {
   void look_at_streams(Time now);
   std::span<Position> positions_of(NodeId node, Seq committed,
                                    std::array<Position, kMaxLinks>& room);
+  bool is_cut_off(NodeId node) const;
   Seq key_number_for_tags() const;
   std::optional<Position> tagged_position_of(NodeId node, Seq committed) const;
   uint32_t place_of(NodeId node, size_t tree) const {
@@ -152,7 +157,8 @@ class Clerk final : public Service {
   Links& links_;
   Reporter& reporter_;
   Ports up_ = 0;
-  std::vector<Place> calls_;  // by key
+  std::array<std::optional<Time>, kMaxLinks> down_since_;  // by port, as of the last stirred step
+  std::vector<Place> calls_;                               // by key
   Time wake_at_ = Time::max();
   bool stirred_ = false;
   LowWatermark watermark_;

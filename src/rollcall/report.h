@@ -119,6 +119,9 @@ struct PositionReport {
   static PositionReport of(Round round, Seq decided) {
     return {round, static_cast<uint32_t>(decided.value + 1)};
   }
+  // What a parent says, at level 4, in place of each node behind a link that has long been down.
+  static PositionReport cut_off(Round round) { return {round, 0, {{.used = UINT16_MAX}}}; }
+  bool is_cut_off() const { return retention && retention->used == UINT16_MAX; }
   auto fields() { return std::tie(round, next_seq); }
   bool is_filled() const { return round != 0 || next_seq != 0; }
   // The last decided seq, given one that is less than two billion from it.
@@ -136,6 +139,9 @@ struct Position {
   Seq decided;
   bool is_hidden = false;  // too few trees reach the node, so only its own MAC bears this out
   std::optional<RetentionReport> retention{};
+  // The node has not answered, and so many trees are cut off above it that one truly is. The other
+  // fields then say nothing.
+  bool is_down = false;
 };
 
 // All but `round`, `delivered`, `held`, `generation` and the troubles that a Status does not show,

@@ -36,6 +36,7 @@ class NodeReporter final : public Reporter {
   Seq position(Source source) const override;
   Seq trimmed(Source source) const override;
   RetentionGauge::Lack lack(Source source) const override;
+  double retention_used() const override { return store_.retention_used(); }
   bool is_backlogged(Source source) const override;
   Duration least_round_trip() const override { return node_.least_round_trip(); }
 

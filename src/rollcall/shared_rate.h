@@ -20,11 +20,13 @@ class TokenBucket {
   void refill(Duration passed) {
     bytes_ = std::min({most_bytes_, bytes_per_s_, bytes_ + bytes_per_s_ * double(passed / 1.0s)});
   }
+  void drain() { bytes_ = std::min(bytes_, 0.0); }
   // The debt is at most this one charge, so a quiet sender does not pay for an earlier storm.
   void charge(size_t bytes) { bytes_ = std::max(bytes_, 0.0) - double(bytes); }
   // The debt adds up to one second, for senders that hear of each other's bytes only later.
   void charge_with_debt(size_t bytes) { bytes_ = std::max(bytes_, -bytes_per_s_) - double(bytes); }
 
+  double tokens() const { return bytes_; }
   bool has_tokens() const { return bytes_ > 0; }
   Duration time_until_tokens() const {
     return std::chrono::ceil<Duration>(std::max(0.0, 1 - bytes_) / bytes_per_s_ * 1.0s);
@@ -63,6 +65,10 @@ class SharedRate {
   void limit_bursts(double all_bytes, double own_bytes) {
     all_.limit_burst(all_bytes);
     own_.limit_burst(own_bytes);
+  }
+  void drain() {
+    all_.drain();
+    own_.drain();
   }
   void charge_own(size_t bytes) {
     all_.charge_with_debt(bytes);

@@ -27,6 +27,7 @@ void ValueBackstop::set_rates(Rates rates) {
 void ValueBackstop::note_value(Seq seq, uint64_t bytes) {
   if (seq <= last_sent_) return;  // It has filled a hole in the log.
   positions_.resize(nodes_);
+  under_way_bytes_ -= std::min(under_way_bytes_, bytes);
   // Without this mark, the bytes would be spread over the small messages since the last value.
   if (std::exchange(last_sent_, seq) + 1 < seq) sent_.add(seq - 1, 0);
   sent_.add(seq, std::max(bytes, share_.bytes / std::max<size_t>(share_.count, 1)));
@@ -83,20 +84,29 @@ void ValueBackstop::note_gone(NodeId node) {
   if (!positions_.empty()) positions_[node.value].allowed_lag = UINT64_MAX;
 }
 
+// No node has shown whether it can take the values under way, but some of those fit the headroom.
+uint64_t ValueBackstop::unproven_bytes() const {
+  return under_way_bytes_ - std::min(under_way_bytes_, share_.headroom_bytes);
+}
+
+bool ValueBackstop::is_laggard(NodeId id) const {
+  const Node node = positions_.empty() ? Node() : positions_[id.value];
+  return sent_.end() - node.position + unproven_bytes() >
+         std::max(std::min(share_.bytes, node.most_bytes), node.allowed_lag);
+}
+
 std::vector<NodeId> ValueBackstop::laggards() const {
   std::vector<NodeId> nodes;
-  for (NodeId id; id.value < positions_.size(); ++id) {
-    const Node& node = positions_[id.value];
-    if (sent_.end() - node.position >
-        std::max(std::min(share_.bytes, node.most_bytes), node.allowed_lag))
-      nodes.push_back(id);
+  for (NodeId id; id.value < nodes_; ++id) {
+    if (is_laggard(id)) nodes.push_back(id);
   }
   return nodes;
 }
 
 bool ValueBackstop::may_send(size_t slow_minority, std::optional<Seq> hidden) const {
-  if (guarantee_.has_tokens()) return true;
-  const bool is_paid = own_debt_ <= rates_.site_bytes_per_s * rates_.own_part;
+  const auto unproven = double(unproven_bytes());
+  if (guarantee_.tokens() > unproven) return true;
+  const bool is_paid = own_debt_ + unproven <= rates_.site_bytes_per_s * rates_.own_part;
   if (!is_paid && hidden && bytes_after(*hidden) > share_.bytes) return false;
   return laggards().size() <= (is_paid ? slow_minority : 0);
 }

@@ -19,6 +19,7 @@ class ValueBackstop {
   struct Share {
     uint64_t bytes = UINT64_MAX;
     size_t count = SIZE_MAX;
+    uint64_t headroom_bytes = UINT64_MAX;  // that the nodes keep of this source beyond `bytes`
   };
   struct Rates {
     double guaranteed_bytes_per_s = 0;
@@ -30,8 +31,12 @@ class ValueBackstop {
       : nodes_(nodes), rates_(rates), guarantee_(rates.guaranteed_bytes_per_s) {}
 
   void set_rates(Rates rates);
+  // Until the next set_rates(). It is lower while nodes could not take the configured one.
+  void set_guarantee(double bytes_per_s) { guarantee_.set_rate(bytes_per_s); }
   void set_share(Share share) { share_ = share; }
 
+  // Of the values that are offered, and that no message names yet.
+  void set_under_way(uint64_t bytes) { under_way_bytes_ = bytes; }
   // A message of this controller names a value of so many bytes.
   void note_value(Seq seq, uint64_t bytes);
   void note_other_value(uint64_t bytes);
@@ -55,6 +60,7 @@ class ValueBackstop {
   bool may_send(size_t slow_minority, std::optional<Seq> hidden = {}) const;
   // The nodes that lack all that they may.
   std::vector<NodeId> laggards() const;
+  bool is_laggard(NodeId id) const;
 
  private:
   struct Node {
@@ -63,11 +69,14 @@ class ValueBackstop {
     uint64_t most_bytes = UINT64_MAX;
   };
 
+  uint64_t unproven_bytes() const;
+
   const size_t nodes_;
   Rates rates_;
   Share share_;
   ByteOffsets sent_;
   Seq last_sent_;
+  uint64_t under_way_bytes_ = 0;
   std::vector<Node> positions_;  // by node; empty until the first value
   TokenBucket guarantee_;
   // The bytes that the site's rate has yet to pay for.

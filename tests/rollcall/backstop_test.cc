@@ -63,6 +63,16 @@ TEST_F(Backstop, NodesThatAreOffKeepTheFirstValueAfterAStartWaitingOnlyBriefly) 
   EXPECT_LT(tenths, 20);
 }
 
+TEST_F(Backstop, AStartPaysForNoValueThatASlowNodeStillLacks) {
+  offered_bytes_per_s_ = 0;
+  admitted_ = 10;
+  set(kSlow, 1, kMessageBytes / 10);
+  pressure_->set_value_share({MiB, 100});
+  pressure_->note_value(Seq(admitted_), 2 * MiB);
+  run_for(5s);
+  EXPECT_FALSE(pressure_->may_send_value());
+}
+
 TEST_F(Backstop, HoldsHoweverOftenASlowNodeLosesTheEndOfItsLog) {
   set(kSlow, 1, kCapacity / 20);
   start_with_window(kShare);

@@ -63,6 +63,14 @@ TEST_F(Values, MoreNodesHoldThemToTheGuaranteedRate) {
   EXPECT_EQ(send(kFew + 1) + send(kFew + 1), 5);
 }
 
+TEST_F(Values, ThatAreUnderWayCountBeyondTheHeadroom) {
+  backstop_.set_share({kValueBytes, 100, /*headroom_bytes=*/kValueBytes});
+  backstop_.set_under_way(2 * kValueBytes);
+  EXPECT_TRUE(backstop_.may_send(kFew));
+  backstop_.set_under_way(2 * kValueBytes + 1);
+  EXPECT_FALSE(backstop_.may_send(kFew));
+}
+
 TEST_F(Values, NodesThatAreBackFromAnOutageMayGoOnLackingWhatTheyMissed) {
   send(kFew + 1);
   for (NodeId node; node.value <= kFew; ++node)

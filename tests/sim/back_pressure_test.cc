@@ -488,9 +488,8 @@ TEST(ThreeSlowNodes, ThatAreBusyWithOneControllersBacklogAreWaitedForByAnother) 
   EXPECT_TRUE(world.settle(30s)) << world.unfinished(world.nodes(), world.sources());
 }
 
-// Each start may send a second of the declared rate, and an eighth of a window before it has heard
-// of the slowest two. See "What is left" in journal/three-cannot-be-lying.md.
-TEST(KnownIssueOfFrequentRestarts, ANodeThatTakesTheDeclaredRateLosesNothing) {
+// See journal/bugs/each-start-brought-new-credit.md.
+TEST(FrequentRestarts, ANodeThatTakesTheDeclaredRateLosesNothing) {
   World world({.shape = *Shape::parse("3x3x3"),
                .controllers = {NodeId(0)},
                .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = 6 * MiB}},
@@ -509,7 +508,8 @@ TEST(KnownIssueOfFrequentRestarts, ANodeThatTakesTheDeclaredRateLosesNothing) {
     world.controller(kSource).kill();
     world.controller(kSource).start();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap()) << "a gap", "a gap");
+  EXPECT_FALSE(has_gap());
+  EXPECT_GT(world.ledger().last_seq(kSource).value * 3 * kMessageBytes, 60 * 100'000 / 2);
 }
 
 TEST(ThreeSlowNodes, AreWaitedForByControllersThatFloodInTurns) {

@@ -1,0 +1,158 @@
+// A controller's own troubles, and its guaranteed rate, must cost three slow nodes nothing. Nor may
+// the limit on age. All times are simulated.
+#include <gmock/gmock.h>
+
+#include "lab/sim/world.h"
+
+namespace toruscast::lab::waiting_test {
+namespace {
+
+constexpr Source kSource(0);
+constexpr size_t kMessageBytes = 50'000;
+constexpr std::array kThree{NodeId(20), NodeId(22), NodeId(24)};
+
+class Waiting : public testing::Test {
+ protected:
+  explicit Waiting(LogLimits log = {.segment_bytes = 512 * KiB, .retain_bytes = 8 * MiB},
+                   uint64_t guaranteed_bytes_per_s = 10'000, Level level = kFourthLevel)
+      : world({.shape = *Shape::parse("3x3x3"),
+               .controllers = {NodeId(0)},
+               .machine = {.log = log},
+               .guaranteed_bytes_per_s = guaranteed_bytes_per_s,
+               .level = level}) {}
+
+  void SetUp() override { ASSERT_TRUE(world.settle(5s)); }
+  void TearDown() override { EXPECT_EQ(world.violation(), ""); }
+
+  void slow_down(uint64_t bytes_per_s) {
+    for (const NodeId node : kThree) world.network().set_receive_rate(node, bytes_per_s);
+  }
+  // Returns the bytes that were acknowledged.
+  uint64_t offer(Duration length, Duration gap = 10ms) {
+    const Seq before = world.ledger().last_seq(kSource);
+    for (; length > 0s; length -= gap, world.run_for(gap)) {
+      if (controller.publisher()->waiting() < 8)
+        world.publish(kSource, kMessageBytes, false, Content::kPooled);
+    }
+    return (world.ledger().last_seq(kSource) - before) * kMessageBytes;
+  }
+  void expect_no_loss() {
+    world.repair();
+    EXPECT_TRUE(world.settle(30s)) << world.unfinished(world.nodes(), world.sources());
+  }
+
+  World world;
+  Machine& controller = world.controller(kSource);
+};
+
+// See journal/bugs/paused-controller-blamed-the-nodes.md.
+TEST_F(Waiting, GoesOnAfterTheControllerWasPaused) {
+  slow_down(400'000);
+  for (const Duration before : {5000ms, 5030ms, 5130ms}) {
+    offer(before);
+    controller.set_paused(true);
+    world.run_for(12s);
+    slow_down(100'000);
+    controller.set_paused(false);
+    offer(5s);
+    slow_down(400'000);
+  }
+  expect_no_loss();
+}
+
+class HighGuarantee : public Waiting {
+ protected:
+  HighGuarantee() : Waiting({.segment_bytes = 512 * KiB, .retain_bytes = 8 * MiB}, 1'000'000) {}
+};
+
+TEST_F(HighGuarantee, GivesWayToThreeNodesThatCannotTakeIt) {
+  slow_down(400'000);
+  offer(10s);
+  EXPECT_GT(offer(20s), 20 * 200'000u);
+  expect_no_loss();
+}
+
+TEST_F(HighGuarantee, ButNotToTwo) {
+  for (const NodeId node : std::span(kThree).first(2))
+    world.network().set_receive_rate(node, 400'000);
+  offer(10s, 60ms);
+  EXPECT_GT(offer(6s, 60ms), 98 * kMessageBytes);
+}
+
+class ThreeNodesOff : public Waiting, public testing::WithParamInterface<Level> {
+ protected:
+  ThreeNodesOff()
+      : Waiting({.segment_bytes = 512 * KiB, .retain_bytes = 8 * MiB}, 10'000, GetParam()) {}
+};
+
+// Below level 4, the controller cannot tell them from slow nodes for a second.
+TEST_P(ThreeNodesOff, DoNotStallTheFloodOfAControllerThatStarts) {
+  for (const NodeId node : kThree) world.machine(node).lose_power();
+  offer(6s, 50ms);
+  controller.kill();
+  controller.start();
+  EXPECT_GT(offer(3s), 8 * MiB);
+  EXPECT_LT(controller.clerk().back_pressure()->status().held_back_for,
+            GetParam() < kFourthLevel ? 1500ms : 100ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Levels, ThreeNodesOff, testing::Values(kThirdLevel, kFourthLevel));
+
+class LimitOnAge : public Waiting {
+ protected:
+  LimitOnAge()
+      : Waiting({.segment_bytes = 512 * KiB, .retain_bytes = 64 * MiB, .retain_age = 8s}) {}
+
+  // Whether the neighbours of the slow node have trimmed all but the newest entry.
+  bool has_all_expired() {
+    return std::ranges::all_of(world.neighbours(kThree[0]), [this](NodeId node) {
+      const Store& store = world.machine(node).store();
+      return store.floor(kSource) + 1 >= store.next(kSource);
+    });
+  }
+};
+
+TEST_F(LimitOnAge, WaitsForANodeThatTakesMuchLongerAndThenApplies) {
+  world.network().set_receive_rate(kThree[0], 300'000);
+  offer(2s);
+  Machine& slow = world.machine(kThree[0]);
+  world.run_for(16s);
+  ASSERT_LT(slow.delivered(kSource), controller.delivered(kSource));
+  EXPECT_TRUE(world.settle(2min)) << world.unfinished(world.nodes(), world.sources());
+  world.run_for(12s);
+  EXPECT_TRUE(has_all_expired());
+}
+
+TEST_F(LimitOnAge, AlsoWhileItsNeighboursRestartInTurn) {
+  world.network().set_receive_rate(kThree[0], 300'000);
+  offer(2s);
+  world.run_for(10s);
+  for (const NodeId node : world.neighbours(kThree[0])) {
+    world.machine(node).kill();
+    world.machine(node).start();
+    world.run_for(1s);
+  }
+  expect_no_loss();
+}
+
+TEST_F(LimitOnAge, WaitsForANodeThatTakesLongerForOneValue) {
+  world.network().set_receive_rate(kThree[0], 200'000);
+  const auto value = std::make_shared<const blobs::Value>(8 * MiB, 1);
+  world.publish(kSource, value);
+  offer(30s, 1s);
+  Machine& slow = world.machine(kThree[0]);
+  const auto has_value = [&] { return slow.has_value({kSource, value->ref}); };
+  ASSERT_FALSE(has_value());
+  EXPECT_TRUE(world.run_until(has_value, 60s));
+}
+
+TEST_F(LimitOnAge, DoesNotWaitForANodeThatHasStopped) {
+  world.network().set_receive_rate(kThree[0], 300'000);
+  offer(2s);
+  world.machine(kThree[0]).set_extra_sync_time(1h);
+  world.run_for(30s);
+  EXPECT_TRUE(has_all_expired());
+}
+
+}  // namespace
+}  // namespace toruscast::lab::waiting_test
