@@ -53,6 +53,15 @@ A design without this limit would have the manifest only *allow* a level, and a 
 Larger batches were not tried. The model must pass each batch without the spare trees, which open only after a wait, and a batch that fails is halved. Planning for 40 controllers and checking the plan takes the unit test about a second.
 A hard limit of 64 nodes gave 65 batches, since the last nodes fitted none that had room.
 
+A batch is larger than the fault budget, so we feared that one new fault could stall nodes, and thought of having the planner try every such fault. We first asked the model, with the spare trees, for every batch beside every further faulty node. No case stalled any node, so the planner is unchanged. This is the model's word for an otherwise healthy torus, and no proof for other shapes. `RestartPlan.LeavesRoomForAnyOneNewFault` repeats a part of it.
+
+| shape | controllers | cases | with a stall |
+|---|--:|--:|--:|
+| 6x6x6 | 8 | 92,880 | 0 |
+| 4x8x8 | 8 | 130,560 | 0 |
+| 8x8x8 | 8 | 261,632 | 0 |
+| 16x16x16 | 4 | 1,048,320 | 0 |
+
 [A later section](#what-a-roll-costs) has the waits during a roll.
 
 ## The test's next release

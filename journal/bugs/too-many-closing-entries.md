@@ -21,4 +21,6 @@ as dropping any other, since a node may have decided it.
 Nor can a start commit the tail as it stands, by having the acceptors vouch for the last closing entry. The model finds a split, as `old-entries-vouched`. Sealing the tail anew loses an acknowledged entry, as `tail-signed-again`.
 And two holders of an entry look the same as the two honest ones among four that have committed it, so no start may leave it out.
 
+A start could wait for the operator's word once the window is half full, which would spare the revocation. But the starts from there to 511 would then need an operator too, and today they end by themselves. It was not built.
+
 **Test.** `ManyRestarts.AddNoMoreEntriesWhileThreeNeighboursCannotStageThem` in `tests/sim/many_restarts_test.cc`. `KnownIssueOfManyRestarts`, beside it, is expected to fail.

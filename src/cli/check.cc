@@ -159,8 +159,9 @@ Judgement judge_node(const NodeStatus& node, const CheckOptions& options) {
   if (status.at("log").at("has_holes") == true) {
     judgement.worsen(kWarning, "the log is damaged, and not yet repaired");
   }
-  if (const std::string lost = node.lost_messages(); !lost.empty()) {
-    judgement.worsen(kWarning, lost);
+  // A log that lacks only a stream's beginning is like any that has been trimmed.
+  for (const Json& loss : status.at("log").at("lost")) {
+    if (loss.at("first_seq") > 1) judgement.worsen(kWarning, node.lost_messages());
   }
   // The node is well again, so these do not take it out of service.
   if (const std::string gaps = node.gaps(); !gaps.empty()) judgement.reason += "; " + gaps;

@@ -22,6 +22,15 @@
 namespace toruscast::cli {
 namespace {
 
+bool names_keys(std::string_view command) {
+  constexpr std::array kCommands{"get", "delete", "history", "rollout", "rollback", "approve"};
+  return std::ranges::find(kCommands, command) != kCommands.end();
+}
+
+// CLI11 would split a key in brackets into several, and end the subcommand at the key `++`. So the
+// commands that name keys get such words with a NUL at the end, which this takes off again.
+std::string as_given(const std::string& word) { return word.substr(0, word.find('\0')); }
+
 // Keeps each subcommand's options, and runs the one that the command line chose.
 class Commands {
  public:
@@ -46,8 +55,8 @@ class Commands {
       } else if (word < dashes && word->starts_with("--") && word->find('=') == word->size() - 1) {
         words.back().pop_back();
         words.emplace_back();
-      } else if (word->starts_with('[') && (words_[0] == "get" || words_[0] == "delete")) {
-        words.back() += '\0';  // or CLI11 would split a key in brackets into several
+      } else if ((word->starts_with('[') || *word == "++") && names_keys(words_[0])) {
+        words.back() += '\0';  // See as_given().
       }
     }
     return {words.rbegin(), words.rend()};
@@ -431,14 +440,10 @@ CLI::Option* add_prefix(CLI::App* command, std::optional<std::string>& prefix, c
       "--prefix", [&prefix](const std::string& text) { prefix = text; }, help);
 }
 
-// See Commands::words_to_parse().
 CLI::Option* add_topic_and_keys(CLI::App* command, std::string& topic,
                                 std::vector<std::string>& keys) {
-  const auto as_given = [](const std::string& word) { return word.substr(0, word.find('\0')); };
-  command->add_option("topic", topic, "One of a controller's state_topics")
-      ->required()
-      ->transform(as_given);
-  return command->add_option("key", keys, "One or more")->transform(as_given);
+  command->add_option("topic", topic, "One of a controller's state_topics")->required();
+  return command->add_option("key", keys, "One or more");
 }
 
 void define_get(CLI::App& app, Commands& commands) {
@@ -722,6 +727,11 @@ int dispatch(int argc, char** argv) {
                        define_init,         define_config,       define_key,
                        define_log,          define_trees,        define_take_over}) {
     define(app, commands);
+  }
+  for (CLI::App* command : app.get_subcommands({})) {
+    for (CLI::Option* option : command->get_options()) {
+      if (option->get_positional() && names_keys(command->get_name())) option->transform(as_given);
+    }
   }
   try {
     app.parse(commands.words_to_parse(app));

@@ -24,6 +24,10 @@ Result<> ResultsFollower::begin(const request::FollowResults& request, Core& cor
   old_until_ = core.log().delivered(cursor_.source);
   if (!request.resumes && core.node().is_recovering())
     return fail("this controller is recovering, and does not yet know its last seq; ask again");
+  const Seq last = std::max(old_until_, core.node().acknowledgeable());
+  if (request.resumes && request.after > last && !core.node().is_recovering())
+    return fail("source {} has only got to seq {}; is {} another controller's?", cursor_.source,
+                last, request.after);
   cursor_.next = std::min(request.resumes ? request.after : old_until_, Seq(INT64_MAX)) + 1;
   stream_ = core.replica().result_sweeper()->follow(request.timeout_ms * 1ms);
   if (!stream_)

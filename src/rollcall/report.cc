@@ -70,7 +70,9 @@ Report report_health(const Status& status, NodeId self, NodeId caller) {
   std::vector<const SourceStatus*> others;
   for (const SourceStatus& source : status.sources) {
     report.stuck_s = std::max(report.stuck_s, at_most_a_byte(source.stuck_for / 1s));
-    if (source.port && !source.stall.empty()) report.stalled |= 1 << source.port->value;
+    // A node that is behind retention abstains for its own fault, and reports that as its state.
+    if (source.port && !source.stall.empty() && source.state != State::kBehindRetention)
+      report.stalled |= 1 << source.port->value;
     if (!source.alarm.empty()) report.troubles |= Report::kAlarm;
     if (source.node == caller) {
       // Removed sources may have the same root as the caller's own, and so the same trees.

@@ -45,6 +45,7 @@ class Following(OrdersTest):
 
     def test_what_cannot_be_followed_is_refused(self):
         self.assert_fails(self.node.try_command("applied", "--follow"), "not a controller")
+        self.assert_fails(self.nodes[0].try_command("applied", "--follow", "--after", 1), "has only got to seq 0")
         followers = [self.enterContext(toruscast.ResultFollower(self.nodes[0].socket)) for _ in range(3)]
         self.assertEqual(followers[0].after, 0)
         self.assert_fails(self.nodes[0].try_command("applied", "--follow"), "which is the most")

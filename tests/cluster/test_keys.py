@@ -81,6 +81,13 @@ class Small(Keys, ClusterTest):
 
 
 class Commands(Small):
+    def test_a_key_may_be_two_plus_signs(self):
+        self.controller.publish(b"one", topic="routes", key="++")
+        self.assertEqual(self.controller.command("get", "routes", "++"), b"one")
+        self.assertEqual(self.controller.command("history", "routes", "++", "--show", 1), b"one")
+        self.controller.command("delete", "routes", "++")
+        self.assertEqual(self.controller.command("list", "routes"), b"")
+
     def test_txn_list_get_and_delete(self):
         (self.dir / "value").write_bytes(b"one")
         keys = ["-x", "[a,b]", "a=1", "b", "zürich"]

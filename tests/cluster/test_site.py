@@ -456,7 +456,8 @@ class UnderTraffic(SiteTest):
         self.assertEqual(seq, int(receipt.split(":")[1]) + 1)
         for node in self.nodes:
             node.wait_delivered(0, seq)
-
+            node.wait_ready()
+            self.assertNotIn(b"has lost", node.try_command("check").stdout)
 
 
 class WithRsa(UnderTraffic):

@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 import unittest
 import urllib.request
 from pathlib import Path
@@ -146,8 +147,10 @@ class UnderSystemd(FolderTest):
         self.assertEqual(self.show("toruscastd", "TimeoutStopUSec"), "1s")
         seq = self.publish_job("long", "/run/go")
         self.wait_begun("long")
-        self.host.run("dpkg -i /srv/toruscast.deb; systemctl restart --no-block toruscast-orders; sleep 3")
-        self.assertEqual(self.show("toruscast-orders", "SubState"), "stop-sigterm")
+        self.host.run("dpkg -i /srv/toruscast.deb; systemctl restart --no-block toruscast-orders")
+        wait_until(lambda: self.show("toruscast-orders", "SubState") == "stop-sigterm", "it is stopping")
+        time.sleep(3)
+        self.assertEqual(self.show("toruscast-orders", "SubState"), "stop-sigterm", "the job was killed")
         self.host.run("touch /run/go; sed -i '$d' /etc/systemd/system.conf; systemctl daemon-reload")
         self.assert_succeeds(seq)
         self.assert_succeeds(self.publish_job("next"))

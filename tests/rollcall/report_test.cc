@@ -35,5 +35,13 @@ TEST(Report, NamesADamagedLinkOnAnyPortBesideAnotherSourcesForgeries) {
   }
 }
 
+TEST(Report, ANeighbourThatIsBehindRetentionDoesNotCallTheStreamStalled) {
+  Status status;
+  status.sources.push_back({.port = Port(1), .abstains = true, .stall = "it must catch up"});
+  EXPECT_EQ(report_health(status, NodeId(0), NodeId(4)).stalled, 1U << 1U);
+  status.sources.front().state = State::kBehindRetention;
+  EXPECT_EQ(report_health(status, NodeId(0), NodeId(4)).stalled, 0U);
+}
+
 }  // namespace
 }  // namespace toruscast::rollcall

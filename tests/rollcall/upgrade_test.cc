@@ -122,6 +122,19 @@ TEST(RestartPlan, TakesTheWholeMachineIn64Batches) {
   EXPECT_THAT(plan.indispensable, IsEmpty());
 }
 
+TEST(RestartPlan, LeavesRoomForAnyOneNewFault) {
+  Site site("8x8x8", 1);
+  const RestartPlan plan = site.plan();
+  const StallModel model(site.shape, site.controllers.front());
+  for (const NodeId faulty : site.nodes) {
+    if (faulty == model.source()) continue;
+    site.outage.gone[faulty.value] = true;
+    for (const Forecast& forecast : model.long_run_each(site.outage, plan.batches))
+      ASSERT_THAT(forecast.stalled, IsEmpty()) << faulty.value;
+    site.outage.gone[faulty.value] = false;
+  }
+}
+
 TEST(RestartPlan, IsSafeOnOtherShapesAndBesideADeadNode) {
   for (const char* sides : {"3x3x3", "4x4x3", "8x8x8", "16x16", "2x8x8", "4x4x4x4"}) {
     Site site(sides, 3);
