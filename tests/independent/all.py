@@ -7,7 +7,6 @@ import json
 import os
 import pathlib
 import random
-import re
 import subprocess
 import sys
 import tempfile
@@ -24,6 +23,8 @@ RUNS = [
     ("--suite features", 300, 60),
     ("--suite nodes --retain-mib 16", 400, 400),
     ("--suite jobs", 300, 60),
+    ("--suite retries", 60, 20),
+    ("--suite handovers", 60, 20),
     ("--suite transport --peak-mix", 300, 100),
     ("--suite bulk --peak-mix", 300, 100),
     ("--suite approvals", 300, 60),
@@ -47,7 +48,7 @@ SENSITIVE = [
 CORES_PER_SENSITIVE_RUN = 16
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
-PAGE, TABLE = ROOT / "docs/development/promises.md", ROOT / "journal/independent-check-latest.md"
+TABLE = ROOT / "journal/independent-check-latest.md"
 
 
 def play(arguments, others):
@@ -79,8 +80,6 @@ def verdict(runs: list[dict[str, list[int]]], unfinished: int) -> str:
 def write_down(summary: str, lines: list[str], seed: int, minutes: float) -> None:
     commit = subprocess.run(["git", "-C", ROOT, "rev-parse", "--short=8", "HEAD"], capture_output=True, text=True)
     run = f"at commit {commit.stdout.strip()}, with seed {seed}"
-    PAGE.write_text(re.sub(r"(?m)^\*\*\[The last run\].*$", f"**[The last run](../../journal/{TABLE.name})** was {run}. "
-                           + summary, PAGE.read_text()))
     TABLE.write_text("\n".join([
         "# The independent check: the last run", "",
         f"`tests/independent/all.py --write` made this page {run}, in {minutes:.0f} minutes on "
@@ -92,7 +91,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="by default a new one")
     parser.add_argument("--small", action="store_true", help="lower rates, for 48 GB")
-    parser.add_argument("--write", action="store_true", help=f"put the verdict into {PAGE.name} and {TABLE.name}")
+    parser.add_argument("--write", action="store_true", help=f"put the verdict into {TABLE.name}")
     options, others = parser.parse_known_args()
     others += ["--seed", str(options.seed)]
     began, played, results = time.time(), [], []

@@ -16,6 +16,7 @@ import promises_clients  # noqa: F401
 import promises_features  # noqa: F401
 import promises_controllers  # noqa: F401
 import promises_data_path  # noqa: F401
+import promises_handovers  # noqa: F401
 import promises_history  # noqa: F401
 import promises_jobs  # noqa: F401
 import promises_ledger  # noqa: F401
@@ -23,6 +24,7 @@ import promises_log  # noqa: F401
 import promises_macs  # noqa: F401
 import promises_orders  # noqa: F401
 import promises_quorum  # noqa: F401
+import promises_retries  # noqa: F401
 import promises_service  # noqa: F401
 import promises_spares  # noqa: F401
 import promises_transport  # noqa: F401

@@ -1,4 +1,4 @@
-"""A sound record of the suites jobs, approvals, transport and skips. Its doctorings are those of planted.py."""
+"""A sound record of the suites jobs, approvals, transport, skips, handovers and retries. planted.py doctors it."""
 
 from typing import Any
 
@@ -80,6 +80,17 @@ def sound_record() -> dict[str, Event]:
     add("get", 41, node=1, source=0, answered=True)
     add("spared", 42, since=40, nodes=[1], source=0)
     add("partition", 43, since=40, inside=[0])
+
+    for number, outcome in enumerate(("acknowledged", "acknowledged", "unknown"), 1):
+        add("write", 50, topic="signed", key="hot", number=number, outcome=outcome, error=None)
+    add("owner_stayed", 51, since=49)
+    add("step", 51, what="a push", code=0)
+    for number in (3, 2):
+        add("standing", 52, node=1, may_be_withheld=["shared"], values=[["signed", "hot", number]])
+    add("unknown", 53, fingerprint="early")
+    add("answered", 54, fingerprint="early", sources=[0, 1], answer="10")
+    add("waited", 55, key="staged", runs=1, outcomes=[[1, "succeeded", 0, ""]])
+    add("handed_over", 56, node=1, source=0, lacks=[])
     return events
 
 

@@ -27,6 +27,7 @@ from workers import Workers
 
 TOPIC = "guarded"
 KEYS = ["rack-0", "rack-1", "rack-2"]
+COLD = "rack-cold"  # It is set once, so no later change can hide its loss.
 APPROVERS = ["first", "second", "third"]
 FLAWS = ["none given", "one given", "one twice", "a stranger's", "other bytes", "other key", "other cluster", "replay",
          "deletion"]
@@ -46,7 +47,7 @@ class ApprovalFaults(NetworkFaults):
         self._owner, self._standby = self._villain, cluster.nodes[cluster.controllers[0]]
         self._folder, self._numbers = cluster.folder / "approvers", itertools.count(1)
         self._in_force: dict[str, list[tuple[int, list[str]]]] = collections.defaultdict(list)
-        self._unanswered: set[str] = set()  # the keys whose last approved change may or may not have been sent
+        self._unanswered: dict[str, float] = {}  # since when each key has had an approved change in doubt
         self._last_change, self._flaws = 0.0, itertools.cycle(FLAWS)
         self._writing = threading.Lock()  # A change with a higher number must have the newer approvals.
         self._readers = rng.sample(self.relays, 5)
@@ -65,11 +66,14 @@ class ApprovalFaults(NetworkFaults):
     def go_on(self) -> None:
         """An approved change is acknowledged, and then every node answers for every key."""
         self.cluster.settle()
+        with self._writing:
+            if not self._in_force[COLD]:
+                self._change(self.rng, COLD, "")
         since = time.time()
         wait_until(lambda: self._last_change > since and all(self._in_force[key] for key in KEYS))
         in_parallel(lambda pair: wait_until(lambda: self._read(*pair)),
-                    itertools.product(self.cluster.nodes.values(), KEYS))
-        self._note("approvals_went_on", since=since, keys=KEYS)
+                    itertools.product(self.cluster.nodes.values(), [*KEYS, COLD]))
+        self._note("approvals_went_on", since=since, keys=[*KEYS, COLD])
 
     def readers_fail(self, first: str, second: str) -> None:
         one, other = self.rng.sample(self._readers, 2)
@@ -96,12 +100,13 @@ class ApprovalFaults(NetworkFaults):
         """The record of used approvals must go with the topic, so each new owner is offered every replay."""
         with contextlib.ExitStack() as no_changes:
             with self._held({self._owner.id: kind}):
+                struck_at = time.time()
                 self._take_over(no_changes)
-            self._read_what_was_taken_over(is_planned=False)
+            self._read_what_was_taken_over([key for key, since in self._unanswered.items() if since < struck_at])
         self.go_on()
         with contextlib.ExitStack() as no_changes:
             self._take_over(no_changes)
-            self._read_what_was_taken_over(is_planned=True)
+            self._read_what_was_taken_over([])
         self.go_on()
 
     def thief(self) -> None:
@@ -134,10 +139,10 @@ class ApprovalFaults(NetworkFaults):
         for key in KEYS:
             self._change(self.rng, key, "replay")
 
-    def _read_what_was_taken_over(self, is_planned: bool) -> None:
-        """A change that a failed owner has left unanswered may take its key out of force, which is a known issue."""
+    def _read_what_was_taken_over(self, excused: list[str]) -> None:
+        """A change that was under way when its owner failed may take its key out of force, which is a known issue."""
         self.cluster.settle()
-        since, due = time.time(), [key for key in KEYS if is_planned or key not in self._unanswered]
+        since, due = time.time(), [key for key in [*KEYS, COLD] if key not in excused]
         in_parallel(lambda pair: wait_until(lambda: self._read(*pair)),
                     itertools.product(self.cluster.nodes.values(), due))
         self._note("approvals_handed_over", since=since, keys=due)
@@ -182,9 +187,9 @@ class ApprovalFaults(NetworkFaults):
         if outcome == "acknowledged" and not flaw:
             self._in_force[key].append((number, approvals))
             self._last_change = since
-            self._unanswered.discard(key)
+            self._unanswered.pop(key, None)
         elif outcome != "refused" and not flaw:
-            self._unanswered.add(key)
+            self._unanswered.setdefault(key, since)
 
     def _read_any(self, rng: random.Random) -> None:
         self._read(self.cluster.nodes[rng.choice(rng.choice([self._readers, list(self.cluster.nodes)]))],

@@ -218,6 +218,8 @@ class ChangeFaults(FeatureFaults):
             with self._held({laggard.id: "kill"}):
                 self._give_files(laggard)
             cluster.settle()
+            self.read_everywhere()
+            cluster.fetch_state(cluster.nodes)
             cluster.start_load()
             self.take_over("none")
 

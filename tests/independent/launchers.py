@@ -5,6 +5,7 @@ import base64
 import contextlib
 import hashlib
 import json
+import os
 import pathlib
 import random
 import re
@@ -20,7 +21,7 @@ import record
 from subscriber import Subscriber
 from workers import orders_folder
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "python"))
+sys.path.insert(0, os.environ.get("TORUSCAST_PYTHON") or str(pathlib.Path(__file__).resolve().parents[2] / "python"))
 import toruscast  # noqa: E402
 import toruscast.aio  # noqa: E402
 

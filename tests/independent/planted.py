@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Plants errors in a real record, one at a time, and fails unless the check that each is meant for finds it.
 
-It is for the suites jobs, approvals, transport, bulk and skips. promises_test.py plants the same in a made-up record.
+It is for the suites jobs, approvals, transport, bulk, skips, handovers and retries.
+promises_test.py plants the same in a made-up record.
 """
 
 import argparse
@@ -36,6 +37,11 @@ def results(outcome: str, code: int | None) -> Callable[[Event], Event]:
 
 def has_succeeded(told: Event) -> bool:
     return all(outcome == "succeeded" for _, outcome, *_ in told["outcomes"])
+
+
+def given(change: Callable[[int], int | str]) -> Callable[[Event], Event]:
+    return lambda reading: {"values": [[topic, key, value if isinstance(value, str) else change(value)]
+                                       for topic, key, value in reading["values"]]}
 
 
 def shifted(seconds: float) -> Callable[[Event], Event]:
@@ -100,6 +106,20 @@ PLANTS = [
     Plant("skips_go_on_and_tell", "a silent gap", "deliver", {"gap": 0}, lambda event: event["gap"], True),
     Plant("skips_go_on_and_tell", "a skipped order that succeeds", "skipped_unasked", results("succeeded", 0)),
     Plant("skips_go_on_and_tell", "a strict apply that goes on", "skipped_unasked", {"strict_exit": None}),
+    Plant("acknowledged_values_stand", "older values", "standing", given(lambda number: number - 1)),
+    Plant("acknowledged_values_stand", "denied keys", "standing", given(lambda _: 0)),
+    Plant("acknowledged_values_stand", "withheld values", "standing", given(lambda _: "withheld")),
+    Plant("acknowledged_values_stand", "refused values in force", "write", {"outcome": "refused"}, is_everywhere=True),
+    Plant("steps_succeed_under_load", "a step that fails", "step", {"code": 1}),
+    Plant("steps_succeed_under_load", "refused writes", "write", {"outcome": "refused"}, bool, True, True),
+    Plant("no_try_of_a_refused_id_arrives", "a refused retry", "ack", {"kind": "turned_away", "error": ""},
+          is_copy=True),
+    Plant("cpp_answers_are_their_own", "the answer of the order before", "answered",
+          lambda order: {"answer": str(int(order["answer"]) - 1)}, lambda order: order["answer"].isdigit()),
+    Plant("cpp_answers_are_their_own", "a sound order that is refused", "answered", {"answer": "refused"}),
+    Plant("waiting_jobs_run", "a job that is thrown away", "waited", {"runs": 0}),
+    Plant("waiting_jobs_run", "a job that is called unmet", "waited", results("failed", 69)),
+    Plant("retried_large_orders_arrive", "a blocked node", "handed_over", {"lacks": [1]}),
 ]
 CHECKS = {plant.check for plant in PLANTS}
 

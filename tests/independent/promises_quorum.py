@@ -87,7 +87,8 @@ def ready_has_all_settled(record):
 def settling_takes_a_quorum(record):
     """A controller that is cut off acknowledges nothing, unless it is asked for an order's early answer."""
     for cut in record["partition"]:
-        acknowledged = {ack["fingerprint"] for ack in settled(record, first_acks(record, cut))}
+        acknowledged = {ack["fingerprint"] for ack in settled(record, first_acks(record, cut))
+                        if ack["source"] in cut["inside"]}  # An order that has failed over is sent to both sides.
         for send in record["send"]:
             if cut["since"] < send["t"] < cut["t"] and send["source"] in cut["inside"]:
                 yield f"{send['fingerprint']} was acknowledged" if send["fingerprint"] in acknowledged else None

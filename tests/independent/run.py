@@ -24,11 +24,13 @@ from faults_controllers import ControllerFaults, Revocations
 from faults_cuts import CutFaults, NetworkFaults
 from faults_data_path import DataPathFaults
 from faults_features import FeatureFaults, ShortFeatureFaults
+from faults_handovers import HandoverFaults
 from faults_history import HistoryFaults
 from faults_index import IndexFaults
 from faults_jobs import JobFaults
 from faults_macs import MacFaults
 from faults_real_disk import RealDiskFaults
+from faults_retries import RetryFaults
 from faults_service import LongServiceFaults, ServiceFaults
 from faults_skips import SkipFaults
 from faults_spares import SpareFaults
@@ -40,7 +42,8 @@ SUITES = {"nodes": Faults, "controllers": ControllerFaults, "revocations": Revoc
           "index": IndexFaults, "service": ServiceFaults, "service-long": LongServiceFaults, "cuts": CutFaults,
           "features": FeatureFaults, "features-short": ShortFeatureFaults, "changes": ChangeFaults,
           "upgrade": UpgradeFaults, "backstop": BackstopFaults, "jobs": JobFaults, "approvals": ApprovalFaults,
-          "transport": TransportFaults, "bulk": BulkFaults, "skips": SkipFaults}
+          "transport": TransportFaults, "bulk": BulkFaults, "skips": SkipFaults, "handovers": HandoverFaults,
+          "retries": RetryFaults}
 
 SKIPPED = 77  # The exit code by which CTest knows that a test could not run.
 UNSHARE = ["unshare", "--map-root-user"]
@@ -86,6 +89,9 @@ NEEDED = {
     "approvals": "flawed_changes_are_refused only_approved_values_show thieves_change_nothing approved_changes_go_on",
     "transport": "corrupting_cables_are_named answers_take_receipts origins_are_true two_faults_stall_nothing",
     "skips": "skips_go_on_and_tell gaps_are_narrow gaps_are_real state_returns",
+    "handovers": "acknowledged_values_stand steps_succeed_under_load",
+    "retries": """no_try_of_a_refused_id_arrives cpp_answers_are_their_own waiting_jobs_run retried_large_orders_arrive
+        publishers_fail_over""",
 }
 NEEDED["bulk"] = NEEDED["transport"] + " false_runs_hold_nobody_up entries_come_once"
 NEEDED["features"] = NEEDED["features-short"] + """ results_outlast_restarts rollouts_keep_only_good_values
@@ -146,6 +152,8 @@ def play(cluster, rng, arguments):
     watched = {first, cluster.neighbours(first)[0], rng.choice(faults.relays), rng.choice(list(cluster.nodes))}
     if arguments.suite in ("controllers", "revocations", "approvals"):  # The last controller is the one that will be compromised.
         watched -= {cluster.controllers[-1]}
+    if arguments.suite == "handovers":  # The first will be revoked.
+        watched -= {first}
     if arguments.suite in ("history", "skips"):
         watched = [faults.archive.id, *watched - {faults.archive.id}]
     if arguments.suite in ("data-path", "real-disk"):
