@@ -19,3 +19,5 @@
 **What no rule can tell.** A stop that the host or the container outlasts by less than an hour sends the daemon the very signals that a slow shutdown does. It still counts as a death, since the other guess lets a job run without its table.
 
 **Tests.** `Reboots` in `tests/cluster/test_waits_across_restarts.py`, whose reboot now changes the boot id; `AStopStandsForAsLongAsTheBootIdDoes` in `tests/results`; and `BootId` in `tests/daemon`.
+
+**Going back to 0.4.0** within that hour has the same effect, as a model that had not written the code found. That release skips the record of a recent stop. Writing the stop where it would read it would have it take a shutdown for a stop again, which is the worse error.
