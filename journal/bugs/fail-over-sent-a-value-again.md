@@ -6,8 +6,8 @@
 
 **Cause.** `ReconnectingPublisher` sent every unanswered message through the next controller. Ids stay with their controller, and only `apply` knows a copy, and only that of an order.
 
-**Fix.** In both libraries, a value that one controller may have admitted goes through no other. While the first is still the owner, the publisher waits for it as before, and so gets the first seq after a restart. Otherwise the answer is *unknown*, also for a later call with the same id. A topic that several keep goes only through the first of them in the list of sockets.
+**Fix.** In both libraries, a value that one controller may have admitted goes through no other. While the first is still the owner, the publisher waits for it as before, and so gets the first seq after a restart. Otherwise the answer is *unknown*, also for a later call with the same id. A topic that several keep goes only through the first of them in the list of sockets. The first version took a topic for state if any controller kept it so, and another model found that this stopped orders from failing over.
 
-**Cost.** The caller must read the key after a take-over, as the guide on standbys already said.
+**Cost.** The caller must read the key after a take-over, as the guide on standbys already said. A socket that has never answered may be a keeper of a shared topic, so values of that topic do not go past it.
 
 **Tests.** `test_a_value_that_one_controller_may_have_sent_goes_through_no_other` and `test_a_topic_that_both_keep_stays_with_the_first`, in C++ and Python.

@@ -6,7 +6,7 @@
 
 **Cause.** Targets are node ids of one epoch. `apply` hashed them into the print by which it knows a copy. The node took targets of another epoch for those of other nodes.
 
-**Fix.** An order with targets is also recorded under a print of its topic, id, key and epoch. A later epoch looks for that, and reports such a copy as interrupted, since its content cannot be compared. The controller answers the same retry as *unknown*. For a prerequisite of an earlier epoch, the node goes by its own result.
+**Fix.** An order with targets is also recorded under a print of its topic, id, key and epoch. A later epoch looks for that, and reports such a copy as interrupted, since its content cannot be compared. The controller answers the same retry as *unknown*. For a prerequisite of an earlier epoch, the node goes by its own result. Another model found that a new cursor, which reads the ids in the log, still missed those of an earlier epoch. It now reads them whomever they named.
 
 Taking the targets out of the print would have been shorter. But orders with one id and different targets would then have been copies, and 0.4.0 would not have known the new prints after a roll back.
 

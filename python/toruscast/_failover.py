@@ -34,10 +34,10 @@ class ControllerStatus:
         self.topics_of_others = {topic for source in node["sources"] for topic in source["topics"]} - set(own["topics"])
         self.topics_of_others.update(owner["topic"] for owner in node["owners"] if owner["source"] != own["source"])
         self.topics_with_standbys = {owner["topic"] for owner in node["owners"]}
-        self.state_topics = self.topics_with_standbys.union(*(table["topics"] for table in node["kept"]))
-        # Those that several controllers keep side by side, with no owner.
+        self.state_topics = self.topics_with_standbys.union(own["state_topics"])
+        # Those that it keeps side by side with another controller, with no owner.
         self.shared_state_topics = {topic for topic in self.state_topics - self.topics_with_standbys
-                                    if sum(topic in source["topics"] for source in node["sources"]) > 1}
+                                    if sum(topic in source["state_topics"] for source in node["sources"]) > 1}
 
 
 class QuorumProbe:

@@ -21,8 +21,10 @@ bool IdScan::is_due(const ApplyPlan& plan) const {
 
 void IdScan::subscribe(const ApplyPlan& plan) {
   using enum request::Subscribe::Option;
-  request::Subscribe request{.topics = {options_.topics.begin(), options_.topics.end()},
-                             .options = {kAttributes | kProgress | kStateWithoutData}};
+  request::Subscribe request{
+      .topics = {options_.topics.begin(), options_.topics.end()},
+      .options = {static_cast<uint8_t>(kAttributes | kProgress | kStateWithoutData |
+                                       (reads_all_targets_ ? kAllTargets : 0))}};
   request.with_data = false;
   ends_.clear();
   finished_.clear();
@@ -47,6 +49,11 @@ Result<> IdScan::advance(const ApplyPlan& plan) try {
   }
   while (!ends_.empty() && found_.size() < RanOrders::kWindow) {
     const std::optional<Reply> reply = connection_->read(pause_at);
+    const auto* gap = reply ? std::get_if<reply::Gap>(&*reply) : nullptr;
+    if (gap && gap->is_of_earlier_epoch.value && !std::exchange(reads_all_targets_, true)) {
+      connection_.reset();
+      return {};
+    }
     if (reply) take(*reply);
     if (!reply || (!ends_.empty() && client::env().now() >= pause_at)) return {};
   }
@@ -64,6 +71,16 @@ Result<> IdScan::advance(const ApplyPlan& plan) try {
   throw;
 }
 
+// Nobody knows whom the targets of an earlier epoch have named.
+void IdScan::record(const client::Delivery& order) {
+  if (!order.is_for_this_node && order.to_epoch == cursor_.epoch()) return;
+  for (const auto& print : {print_without_data(order), print_in_epoch(order, order.to_epoch)}) {
+    if (print)
+      found_.insert(
+          {*print, {.first = {Source(order.source), Seq(order.seq)}, .is_passed_over = true}});
+  }
+}
+
 void IdScan::take(const Reply& reply) {
   MessageName reached;
   if (const auto* progress = std::get_if<reply::Progress>(&reply)) {
@@ -76,9 +93,7 @@ void IdScan::take(const Reply& reply) {
     const bool is_passed_over = ends_.contains(frame.source) &&
                                 frame.seq <= ends_.at(frame.source) &&
                                 (frame.flags.value & reply::Delivery::kState) == 0;
-    const auto print = print_without_data(client::to_delivery(frame));
-    if (print && is_passed_over)
-      found_.insert({*print, {.first = reached, .is_passed_over = true}});
+    if (is_passed_over) record(client::to_delivery(frame));
   }
   const auto end = ends_.find(reached.first);
   if (end == ends_.end() || reached.second < end->second) return;

@@ -24,6 +24,7 @@ class IdScan {
  private:
   void subscribe(const ApplyPlan& plan);
   void take(const Reply& reply);
+  void record(const client::Delivery& order);
 
   const ApplyOptions& options_;
   CursorFile& cursor_;
@@ -32,7 +33,8 @@ class IdScan {
   std::map<Source, Seq> ends_;         // of the sources that the subscription has yet to finish
   std::vector<MessageName> finished_;  // the ends that it has reached
   OrderArchive::Records found_;
-  Time slow_at_;  // when to tell the operator what orders are waiting for
+  bool reads_all_targets_ = false;  // once it has met an order of an earlier epoch
+  Time slow_at_;                    // when to tell the operator what orders are waiting for
 };
 
 }  // namespace toruscast::cli

@@ -38,13 +38,11 @@ ControllerStatus ControllerStatus::fetch(const std::string& socket,
   for (const auto& owner : node.at("owners"))
     found.topics_with_standbys.insert(owner.at("topic").get<std::string>());
   found.state_topics = found.topics_with_standbys;
-  for (const auto& table : node.at("kept"))
-    found.state_topics.merge(table.at("topics").get<std::set<std::string>>());
-  for (const std::string& topic : found.state_topics) {
-    const auto has_it = [&](const auto& source) {
-      return std::ranges::count(source.at("topics"), nlohmann::json(topic)) > 0;
+  for (const std::string topic : own->at("state_topics")) {
+    const auto keeps_it = [&](const auto& source) {
+      return std::ranges::count(source.at("state_topics"), nlohmann::json(topic)) > 0;
     };
-    if (!found.topics_with_standbys.contains(topic) && std::ranges::count_if(sources, has_it) > 1)
+    if (found.state_topics.insert(topic).second && std::ranges::count_if(sources, keeps_it) > 1)
       found.shared_state_topics.insert(topic);
   }
   if (node.at("state") == "recovering") found.recovery = node.at("reason").get<std::string>();

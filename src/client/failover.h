@@ -20,8 +20,8 @@ struct ControllerStatus {
   // The topics that some controller has, but that this one lacks or does not own.
   std::set<std::string> topics_of_others{};
   std::set<std::string> topics_with_standbys{};
-  std::set<std::string> state_topics{};  // of any controller
-  // Those that several controllers keep side by side, with no owner.
+  std::set<std::string> state_topics{};  // its own, and all with standbys
+  // Those that it keeps side by side with another controller, with no owner.
   std::set<std::string> shared_state_topics{};
 };
 

@@ -1,6 +1,7 @@
 """`apply` and its results, while the torus is renumbered under them."""
 
 import json
+import shutil
 import signal
 import unittest
 
@@ -77,6 +78,22 @@ class AcrossEpochs(RenumberingTest):
         self.assertIn(b"may have run here", copy.stdout + copy.stderr)
         self.assertEqual(self.send_job(26, "job", "--id", "8").returncode, 0)
         self.assertEqual(self.notes.read_text().split(), ["before", "job", "job"])
+
+    def test_nor_on_a_host_that_has_lost_its_cursor_in_the_stop(self):
+        apply = self.start_apply()
+        self.run_order("before")
+        self.assertEqual(self.send_job(0, "job", "--id", "7").returncode, 0)
+        apply.terminate()
+        apply.wait(PATIENCE_S)
+        for file in self.dir.glob("cursor*"):
+            shutil.rmtree(file) if file.is_dir() else file.unlink()
+        self.renumber_and_start(self.nodes)
+        self.start_apply()
+        wait_until(lambda: "are not run" in self.said.read_text(), "the cursor has begun at the present")
+        self.run_order("after")
+        copy = self.send_job(26, "job", "--id", "7")
+        self.assertIn(b"may have run here", copy.stdout + copy.stderr)
+        self.assertEqual(self.notes.read_text().split(), ["before", "job", "after"])
 
     def test_a_job_can_wait_for_one_of_the_earlier_epoch(self):
         self.start_apply()

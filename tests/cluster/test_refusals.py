@@ -242,6 +242,13 @@ class ThreeControllers:
         sources = [client.call(f"publish {topic} key -")[:2] for topic in ("launch", "routes", "launch", "routes")]
         self.assertEqual(sources, ["4:", "8:", "4:", "8:"])
 
+    def test_orders_fail_over_although_a_third_keeps_their_topic_as_state(self):
+        change_manifest(self, controller_setting(8, topics=["launch"], state_topics=["launch"]))
+        self.nodes[8].publish(b"", "--wait", "all")
+        client = connect(self, 0, 4)
+        stop([self.nodes[0]])
+        self.assertEqual(client.call("publish launch job -")[:2], "4:")
+
 
 class CppThreeControllers(ThreeControllers, ClusterTest):
     PROGRAM = IN_CPP

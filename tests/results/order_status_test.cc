@@ -107,6 +107,16 @@ TEST_F(OrderStatus, AFailureThatIsToBeTriedAgainEndsNoWaitUntilItsProgramGivesUp
   EXPECT_EQ(verdict(2), kWaits);
 }
 
+TEST_F(OrderStatus, AnEmptiedNodeConfirmsNothingUntilAllProgramsCanBeBack) {
+  store->note_earlier_life();
+  store->set_clock(now, WallTime());
+  connect(kFirst);
+  report(kFirst, 1, kSucceeded);
+  EXPECT_EQ(outcome(1), kRunning);
+  store->set_clock(now + ResultStore::kReconnectWithin, WallTime());
+  EXPECT_EQ(outcome(1), kSucceeded);
+}
+
 TEST_F(OrderStatus, AFailureStandsWhenItsProgramStops) {
   connect(kFirst);
   connect(kSecond);
