@@ -93,6 +93,8 @@ In the notation of [the wire format](../docs/reference/wire-format.md). A subjec
 | | |
 |---|---|
 | statement | "toruscast approval 1" as bytes, the cluster's id, subject, content, u64 microseconds since 1970. The content is the value's SHA-256, or zeros for a deletion |
+| statement in a transaction | the same with "toruscast approval 2", and then a list of the first eight bytes of the other keys' subjects, in rising order. In the file, the extension 1 has their number. In a message and in the record's digest, the extension 1 comes last and has the list |
+| rank marks | in the place of the root of a tree of the version 2^32 - 1: the highest rank of the last tree and of the earlier ones, the version in which the latest of those ended, and the first version of the topic's approvals at level 4 |
 | signature | the approver's 32 bytes, that u64, and 64 bytes of Ed25519 |
 | file | for each approval, `toruscast-approval:` and the base64 of: the cluster's name, topic and key as bytes, content, signature. From a `#` on, a line is a comment |
 | record | the u32 version in which the tree began, subject, content, the key as bytes if it is deleted, a u8 that is 1 if it is inherited, a list of signatures |

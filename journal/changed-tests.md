@@ -592,3 +592,12 @@ Each old form was made to fail by the delay that is named, and the new form pass
 ## A value stays with its controller
 
 - `test_a_table_follows_each_take_over` demanded an acknowledgement for a value that was under way at a take-over, which meant sending it twice. That value may now be *unknown*, but only if the former owner has really sent it.
+
+## Announced changes, rank marks and vouched keys
+
+- `AValueOutlastsTheLateWriteOfAnOwnerThatWasCutOff` was expected to fail, and admitted its write past the owner's own rules. `LateWrite` replaces it. It cuts the owner off at four moments, and demands that whatever the new owner has served stays in force, also through a take-back. That may be the announced value.
+- `ApprovedChurn` runs as before without announcements, and once more with them. It sends nothing to a controller that has yet to learn that it has the topic again.
+- `ARevokedOwnersRanksCount…` needs a lost tree, so its nodes now forget the false stamp. The refusal that it expects now asks for new approvals.
+- The thieves in `tests/standby` write the rank marks, or none of their entries would be valid.
+- `test_a_controller_that_has_handed_topics_on…` has names of 20 bytes in place of 40, since the rank marks take room. It still demands one topic that fits and one that is refused.
+- Two tests in `test_deletions_after_a_fence.py` demanded a doubt in place of a clean controller's deletion. They now demand that deletion, and the doubt for a key that only the attacker or the takeover has removed.

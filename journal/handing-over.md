@@ -20,7 +20,7 @@ The new owner waits for that mark from each member whose claim is at least the t
 
 ## An owner that is cut off
 
-Its write is decided when it returns, however long the new owner has waited. [That bug is open in part.](bugs/late-write-of-a-cut-off-owner.md) Only the third of these designs has been built.
+Its write is decided when it returns, however long the new owner has waited. [That was a bug.](bugs/late-write-of-a-cut-off-owner.md) Of these designs only the third has been built, and [the announcement](#announcing-a-change) then closed what it left.
 
 | option | verdict |
 |---|---|
@@ -47,4 +47,18 @@ Two other designs need no signatures.
 | option | verdict |
 |---|---|
 | A rank is provisional until its owner confirms that the write is final, and readers wait for that | If the owner dies in between, the key has no answer until a takeover, though a dead controller must cost no answers. Subscribers would also see a thief lower a provisional rank. |
-| The owner first publishes the whole change under a reserved key, and makes it only once that is final. A takeover finishes such a change. | A late write then equals the new owner's value, so the gate, the rules and a take-back need no change. This is the one to build. It needs room for one more change in the table and among the large values, a way to withdraw one whose client has gone, and a takeover that can finish a rollout's last step. It was not begun for lack of time. |
+| The owner first publishes the whole change under a reserved key, and makes it only once that is final. A takeover finishes such a change. | A late write then equals the new owner's value, so the gate, the rules and a take-back need no change. This one was built. |
+
+## Announcing a change
+
+At level 4, `WriteIntent` writes the change's data or transaction under `\0rollout\0>`, and then its key, its approvals and the term under `\0rollout\0?`. Two rows are needed because the largest value leaves no room for approvals in its message. Once both are final, the owner makes the change and deletes them. A takeover that finds the second row publishes the change after its copy, without the conditions. Those were checked before the announcement, and the topic takes no other publish until the change is made.
+
+| question | answer, and why |
+|---|---|
+| What is a publisher told whose change was announced and not made? | *Unknown*, since a takeover may make it. The owner knows the change by its key and approvals, also after a restart. |
+| What if the publisher goes away? | The owner deletes the rows after 2 s. To finish the change instead would be simpler, but it would then lack its publish id, and a retry with a condition would be refused although its change was in force. |
+| What if another member has claimed the topic in between, and has not ended its takeover? | The owner finishes the change, since that member may have done so, and its rank would count. |
+| Why are the rows deleted at once? | Rows that stay would take two keys and a large value's room for good, and every reader of them would have to work out whether they are still open. |
+| What of a rollout's last step? | The takeover makes only the change of the user's key. The value has passed all stages by then. |
+
+We also looked for a way in which the old and the new owner both say that a write came late, since only one of them can be compromised. The old owner cannot know that without proof from eight sentinels, and a take-back would still have to write a lower rank into its tree.

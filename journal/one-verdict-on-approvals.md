@@ -44,7 +44,7 @@ The first version took every drop of a topic for a lost tree. A model that had n
 
 A controller that drops a tree now keeps that tree's highest rank in its stamp, in the place of the root of a tree of version 0. One rank for all its topics took less room, but then the drop of one topic withheld the values of another. No lower rank counts on the other keepers. Release 0.4.0 ignores that item and writes none, so an upgrade changes nothing that is in force. The barrier is left for a controller that lacked its own tree at the drop. It also lets a lower rank pass once that controller is revoked, since a thief may have named a rank that no approval can reach. An honest controller still refuses the lower rank, unless the named one lies in the future by its clock.
 
-No rule of validity checks that rank, so [a thief on the former keeper can deny it](bugs/lost-ranks-let-an-older-value-back.md). To disbelieve every revoked controller closed part of that, but then the revocation of a former keeper withheld the whole topic, and so did the upgrade after one.
+No rule of validity checks that rank, so before level 4 [a thief on the former keeper could deny it](bugs/lost-ranks-let-an-older-value-back.md). To disbelieve every revoked controller closed part of that, but then the revocation of a former keeper withheld the whole topic, and so did the upgrade after one.
 
 ## Terms that an earlier release began
 

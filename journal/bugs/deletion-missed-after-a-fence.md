@@ -27,7 +27,11 @@ So the answer is a failure that names the key, which `check` and the publisher b
 We tried to keep the list when `--state-of` raises the seq, since it then still has every deletion of the attacker's. But it also has the honest ones up to the new seq, and no seqs to tell them by.
 An independent test found that a standby which had forgotten them left those keys out, and `apply` then missed their deletions in silence. So that was undone. `RaisedGoodSeq` in `tests/cluster/test_forgetful_standby.py` shows it.
 
+**The successor's list.** That argument overlooked that the successor knows its own deletions. Where the fence has no list, the successor now publishes the short slots of the keys that it has, and of those that it has deleted, in one reserved row (`VouchedKeys`). Only a clean controller can have removed any of those since, so every node infers their deletions. Where the fence has a list, the row has the attacker's deleted keys that the successor has since published or deleted. The objection in the table above was to a row for each key.
+
+What stays in doubt is a key that had gone before the fence, since an honest deletion from before the good seq looks like the attacker's. So do the keys past the row's 8,064, and all while the table is full. The row takes one seq and one key, and release 0.4.0 hides it like any reserved key.
+
 **Cost.** One listing at each start, and one line for each key, on a topic that has outlasted a revocation. Three extensions of the client protocol. A key that an attacker did delete makes `check` warn once the node has forgotten that.
 Ballots and fence steps have a new field, of up to 4 KiB in a step.
 
-**Test.** `tests/cluster/test_deletions_after_a_fence.py`. `Deletion.IsNotInferredIfAnAttackerMayHaveMadeIt` in `tests/state/deletion_test.cc` shows the limit, and `test_one_that_has_not_is_told_of_the_successors_deletion` is expected to fail.
+**Test.** `tests/cluster/test_deletions_after_a_fence.py`. `Deletion.IsNotInferredIfAnAttackerMayHaveMadeIt` in `tests/state/deletion_test.cc` shows the limit, and `RevokedOwnerWithALaterGoodSeq` tests the successor's list.

@@ -10,6 +10,6 @@
 
 **Cost.** A program that holds a left-out key also makes `check` warn if nobody has deleted it, once the node has restarted on a trimmed log.
 
-**What is left.** The deletion itself is not handed over, as in known issue 24. By reading, a second takeover by a controller that has forgotten it hides the doubt again, until the node has also forgotten some of that owner's later seqs.
+**The deletion itself** was still not handed over, and a second takeover hid the doubt again. The owner now lists the left-out keys that it has published or deleted in [a reserved row](deletion-missed-after-a-fence.md). Nodes infer the deletions of those, and the next takeover no longer counts them as left out.
 
-**Test.** `LeftOutKey` in `tests/cluster/test_deletions_after_a_fence.py`, where `test_apply_is_told_of_the_new_owners_deletion` is expected to fail.
+**Test.** `LeftOutKey` in `tests/cluster/test_deletions_after_a_fence.py`.

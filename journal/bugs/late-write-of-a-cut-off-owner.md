@@ -1,4 +1,4 @@
-# The late write of an owner that was cut off takes an approved value out of force (open)
+# The late write of an owner that was cut off took an approved value out of force
 
 **How it showed.** An owner admitted an approved change just as it was cut off, and never acknowledged it. A standby took the topic over. When the owner came back, every node withheld the key's acknowledged value.
 
@@ -6,10 +6,12 @@
 
 **Cause.** The write is decided when its controller returns, with a newer approval than the new owner's value has. A node cannot tell it from an acknowledged write that a compromised standby has left out of its copy.
 
-**Fixed for a change that comes after the cut.** That was the case which showed it. An owner used to admit changes for 2.5 s after it was cut off, and for as long as most of its neighbours were cut off with it. An owner now admits an approved change only once a quorum has shown, since the change came, that no standby has claimed the topic. One that is cut off sends nothing, so the value stays in force, also through a take-back.
+**Fix.** An owner admits an approved change only once a quorum has shown, since the change came, that no standby has claimed the topic. So one that is cut off sends nothing. That left a change that was under way at the cut.
 
-**Cost.** Each approved change of a topic with standbys waits for one more round trip to the sentinels, and such changes are no longer pipelined. Without a quorum they are not sent.
+At level 4 the owner now [announces the change](../handing-over.md#announcing-a-change), and makes it only once the announcement is final. Every later takeover finishes an announced change, so a late write equals what the new owner has.
 
-**Open for a change that is under way at the cut.** The owner must be cut off or paused between that answer and the spread of its entry, and stay so for more than 2 s into a takeover. The key is then withheld until it is approved and published again. [The decision on handing over](../handing-over.md#an-owner-that-is-cut-off) has the designs that fail, and what the others would take.
+**Cost.** Each approved change of a topic with standbys takes three round trips to the sentinels, and four more seqs. Its bytes are sent twice, unless it is a large value. The topic takes one such change at a time, and none without a quorum. After a publisher has gone in between, the topic waits for 2 s.
 
-**Tests.** `test_an_owner_that_is_cut_off_sends_no_change…` in `tests/cluster/test_approvals.py`. `HandingOver.AValueOutlastsTheLateWriteOfAnOwnerThatWasCutOff` in `tests/standby` is expected to fail.
+**What is left.** A change is made without an announcement below level 4, and if `max_state_keys` leaves no room for two more rows. Its late write still makes nodes withhold the key until it is approved and published again.
+
+**Tests.** `LateWrite` and `ApprovedChurn.SoDoesEveryOneThatWasAnnouncedFirst` in `tests/standby`, and `Takeovers` in `tests/cluster/test_approvals.py`.

@@ -27,5 +27,6 @@ But every node already takes twice the limit, for the sake of deletions that it 
 
 A thief can name a table that nobody has. So the successor begins empty, as it used to, after 15 s in which no more of that table has come. Until then it holds publishes of its state topics.
 
-**Open.** After such a false stamp the inherited values are still withheld. Only a word of the present approvers or of the site keys could stand in for the lost tree, and `config sign` is offline and does not know the trees.
-We expected the same when the former owner is removed or loses the topic, but its table then stays. `InheritedValuesOutlastAFormerOwnersFalseStamp` in `tests/standby` is expected to fail.
+**After such a false stamp the inherited values were still withheld.** But the stamp takes no row from a node that has followed the stream. It only keeps others from fetching them. So at level 4 the fence records the fingerprint that more than half of the sentinels have computed themselves, and every node takes that in place of the last stamp's. The successor then fetches that table, and keeps its trees. The good seq still does not hold.
+
+The tree is lost only if most sentinels have had a gap since the false stamp, or if the fence is set in a stop. The values must then be approved again. `InheritedValuesOutlastAFormerOwnersFalseStamp` in `tests/standby` is the test.

@@ -50,7 +50,7 @@ void follow_verdict_on_state(Controller& controller, const Manifest& parent,
   }
   if (std::ranges::count(change.good_state, controller.source, &GoodState::source) > 0) {
     fence.unconfirmed_good_seq = Seq();
-    fence.findings = {};
+    fence.findings = {.true_fingerprint = fence.findings.true_fingerprint};
   }
 }
 

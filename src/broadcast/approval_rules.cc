@@ -1,5 +1,6 @@
 #include "broadcast/approval_rules.h"
 
+#include "broadcast/rank_marks.h"
 #include "wire/approval_tree.h"
 #include "wire/reserved_keys.h"
 #include "wire/stamp.h"
@@ -41,6 +42,7 @@ std::optional<Digest> root_after(const ApprovalMessage& message, const Digest& r
   const auto& [record, proof] = message;
   const ApprovalLeaf leaf = record.leaf();
   if (record.tree != tree.since || proof.root(record.subject) != root) return std::nullopt;
+  if (record.others.is_set() && !tree.term.is_at_fourth_level()) return std::nullopt;
   if (proof.end == leaf) return root;
   // A rank of 0 says that the key has never had an approval in this tree.
   const uint64_t last_rank = proof.end.subject == leaf.subject ? proof.end.rank : 0;
@@ -121,6 +123,26 @@ bool continues_tree(const TreeInEntry& tree, const Entry& previous, const Contro
          tree.stamp.chosen_under(version) >= last.chosen_under(last_version);
 }
 
+// This holds also for a controller that has lost the topic. `previous` is null for the first entry.
+bool continues_rank_marks(const Entry& entry, const Entry* previous,
+                          const ApprovedTopics::Term& term, const Controller& controller) {
+  const auto marks_of = [&](const Entry& any) {
+    return rank_marks_in(state::decode_stamp(any.stamp()).approval_roots, term,
+                         any.header().manifest);
+  };
+  const ManifestVersion version = entry.header().manifest;
+  if (!term.covers(version) || !term.is_at_fourth_level()) return true;
+  RankMarks marks = previous ? marks_of(*previous) : RankMarks();
+  if (entry.has_topic([&](std::string_view each) { return each == term.policy.topic; })) {
+    for (const StoredMessage& message : entry.messages()) {
+      if (message.topic != term.policy.topic || !is_approval_key(message.key)) continue;
+      if (const std::optional<ApprovalMessage> each = ApprovalMessage::decode(message))
+        marks.note(each->record, each->proof == ApprovalProof(), controller, version);
+    }
+  }
+  return marks == marks_of(entry);
+}
+
 }  // namespace
 
 bool has_approvals(const Entry& entry, const Controller& controller, const Settings& settings) {
@@ -132,6 +154,12 @@ bool continues_approvals(const Entry& entry, const Entry* previous, const Contro
                          const Settings& settings) {
   // Such an entry waits for its version, and is judged again.
   if (entry.header().manifest > settings.manifest) return true;
+  const auto continues_marks = [&](const ApprovedTopics::Term& term) {
+    return continues_rank_marks(entry, previous, term, controller);
+  };
+  if ((previous || entry.index() == Index(1)) &&
+      !std::ranges::all_of(settings.approved_topics.terms(), continues_marks))
+    return false;
   return all_trees(entry, controller, settings, [&](const TreeInEntry& tree) {
     if (previous) return continues_tree(tree, *previous, controller);
     return entry.index() > Index(1) || first_root(tree) == Digest();

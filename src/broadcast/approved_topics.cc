@@ -1,22 +1,31 @@
 #include "broadcast/approved_topics.h"
 
 #include "wire/codec.h"
+#include "wire/release.h"
 
 namespace toruscast {
 
 bool ApprovedTopics::follow(const Manifest& manifest) {
   const ManifestVersion version = manifest.version;
   const std::vector<ApprovalPolicy>& wanted = manifest.site.approvals;
+  const bool is_at_fourth_level = manifest.site.level >= kFourthLevel;
   bool has_changed = false;
   for (Term& term : terms_) {
-    if (!term.covers(version) || std::ranges::count(wanted, term.policy) > 0) continue;
+    if (!term.covers(version) || (std::ranges::count(wanted, term.policy) > 0 &&
+                                  term.is_at_fourth_level() == is_at_fourth_level))
+      continue;
     term.last = version - 1;
     has_changed = true;
   }
   for (const ApprovalPolicy& policy : wanted) {
     if (find(policy.topic, version)) continue;
     const Term* before = find(policy.topic, version - 1);
-    terms_.push_back({policy, before ? before->required_since : version, version});
+    Term term{policy, before ? before->required_since : version, version};
+    if (is_at_fourth_level) {
+      term.fourth_level_since =
+          before && before->is_at_fourth_level() ? before->fourth_level_since : version;
+    }
+    terms_.push_back(std::move(term));
     has_changed = true;
   }
   return has_changed;

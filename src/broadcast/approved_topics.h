@@ -14,7 +14,10 @@ class ApprovedTopics {
     ManifestVersion required_since;  // The topic has needed approvals in every version from this.
     ManifestVersion first;
     ManifestVersion last{std::numeric_limits<uint32_t>::max()};
+    // The first version of that run at level 4, or 0. The rise to that level begins a term.
+    ManifestVersion fourth_level_since{};
 
+    bool is_at_fourth_level() const { return fourth_level_since > ManifestVersion(); }
     bool covers(ManifestVersion version) const { return first <= version && version <= last; }
   };
 

@@ -85,18 +85,30 @@ Result<> approve(const ApproveOptions& options) {
     return approvals_from_text(text).has_value();
   }));
   const uint64_t now_unix_us = std::chrono::system_clock::now().time_since_epoch() / 1us;
-  std::string text;
-  std::vector<std::string> report;
+  std::vector<Approval> approvals;
   for (const auto& [key, file] : *changes) {
     const Result<Digest> content = file ? hash_value_file(*file) : kDeletedContent;
     TRY(content);
-    Approval approval{options.cluster, options.topic, key, *content};
-    approval.sign(*secret, now_unix_us);
+    approvals.push_back({options.cluster, options.topic, key, *content});
+  }
+  if (approvals.size() <= kMaxApprovedChanges) {
+    sign_together(approvals, *secret, now_unix_us);
+  } else {
+    warn(fmt::format("a transaction has at most {} keys, so each of these is approved by itself",
+                     kMaxApprovedChanges));
+    for (Approval& approval : approvals) approval.sign(*secret, now_unix_us);
+  }
+  std::string text;
+  std::vector<std::string> report;
+  for (const Approval& approval : approvals) {
+    const std::string& key = approval.key;
+    const Digest& content = approval.content;
+    const bool is_put = content != kDeletedContent;
     const std::string what = printable(fmt::format("{} {} {}: {}", options.cluster, options.topic,
-                                                   key, file ? to_hex(*content) : "deleted"));
+                                                   key, is_put ? to_hex(content) : "deleted"));
     text += fmt::format("# {}\n{}\n", what, approval_to_text(approval));
     report.push_back(options.json ? fmt::format(R"({{{},"sha256":{}}})", key_members(key),
-                                                file ? json_string(to_hex(*content)) : "null")
+                                                is_put ? json_string(to_hex(content)) : "null")
                                   : "approved " + what);
   }
   TRY(replace_durably(std::filesystem::absolute(options.out), text, 0644));

@@ -86,6 +86,33 @@ Result<std::multimap<std::string, std::string>> approvals_by_key(
   return by_key;
 }
 
+// Deletions that were approved as one transaction must be sent as one, even if a key has gone
+// since. Their keys are taken out of `stored`.
+std::vector<client::Message> take_approved_transactions(
+    const std::string& topic, const std::string& prefix,
+    const std::multimap<std::string, std::string>& approvals, std::vector<Delivery>& stored) {
+  std::vector<Approval> all;
+  for (const std::string& text : approvals | std::views::values)
+    all.push_back(approvals_from_text(text)->front());
+  std::vector<client::Message> batches;
+  for (const Approval& first : all) {
+    const auto has_first_key = [&](const Delivery& each) { return each.message.key == first.key; };
+    if (!first.others.is_set() || std::ranges::none_of(stored, has_first_key)) continue;
+    client::Message& batch = batches.emplace_back(client::transaction(topic, {}));
+    std::set<std::string> keys;
+    for (const Approval& each : all) {
+      if (each.signature.is_made_with(first.signature) && each.key.starts_with(prefix))
+        keys.insert(each.key);
+    }
+    for (const std::string& key : keys) batch.operations->push_back(Operation::remove(key));
+    for (const auto& [key, text] : approvals) {
+      if (keys.contains(key)) batch.approvals.push_back(text);
+    }
+    std::erase_if(stored, [&](const Delivery& each) { return keys.contains(each.message.key); });
+  }
+  return batches;
+}
+
 // Transactions that each fit into a request and into an entry.
 std::vector<client::Message> batch_deletions(
     const std::string& topic, std::span<const Delivery> keys,
@@ -125,11 +152,14 @@ Result<> delete_prefix(PublishOptions options, const std::string& prefix) {
   // A withheld key that nobody has thought to approve must not hold up the others, so it goes last.
   const client::Snapshot in_force =
       approvals->empty() ? stored : client::list(options.socket, options.topic, prefix, {*source});
+  std::vector<client::Message> batches =
+      take_approved_transactions(options.topic, prefix, *approvals, stored.values);
   const auto rest = std::ranges::stable_partition(stored.values, [&](const Delivery& each) {
     return in_force.find(each.message.key) || approvals->contains(each.message.key);
   });
-  std::vector<client::Message> batches =
-      batch_deletions(options.topic, {stored.values.begin(), rest.begin()}, *approvals);
+  std::ranges::move(
+      batch_deletions(options.topic, {stored.values.begin(), rest.begin()}, *approvals),
+      std::back_inserter(batches));
   std::ranges::move(batch_deletions(options.topic, rest, *approvals), std::back_inserter(batches));
   if (batches.empty()) {
     warn("this controller has no key with that prefix");

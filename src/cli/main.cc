@@ -584,8 +584,9 @@ void define_take_over(CLI::App& app, Commands& commands) {
   add_socket(command, options.socket);
   command->add_option("topic", options.topic, "A topic that has standbys")->required();
   add_timeout(command, options.timeout_s, "Then stop waiting. A takeover that has begun goes on");
-  command->add_flag("--accept-risk", options.accept_risk,
-                    "Take older keys if the last owner's are lost, or it was revoked");
+  command->add_flag(
+      "--accept-risk", options.accept_risk,
+      "Take older keys if the last owner's are lost or revoked, or the quorum is forced");
   command->add_flag("--json", options.json, "Answer in JSON");
 }
 

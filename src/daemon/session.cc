@@ -275,6 +275,7 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   }
   const auto& [kind, reason, first_seq, is_unapproved, waits_for_disk] = seq.error();
   waits_for_entry_ = waits_for_disk;
+  needs_step_ |= gate.needs_step();
   const bool may_wait = !is_out_of_patience(now);
   if (kind == Refusal::kBusy && (may_wait || !can_answer())) return Progress::kBusy;
   // A condition may need statements from after it was sent, so each has a wait of its own.
@@ -293,8 +294,10 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   // waiting in another connection.
   // A node that is no controller remembers no ids, but may yet become one again.
   const bool is_too_old = kind == Refusal::kForgotten && core_.node().own_source();
-  answer_unadmitted(&request, reason, kind != Refusal::kInvalid && !message.publish_id.empty(),
-                    is_too_old ? reply::Unknown::kIdTooOld : 0);
+  answer_unadmitted(
+      &request, reason,
+      (kind != Refusal::kInvalid && !message.publish_id.empty()) || gate.is_announced(request),
+      is_too_old ? reply::Unknown::kIdTooOld : 0);
   return Progress::kTaken;
 }
 

@@ -53,7 +53,12 @@ struct StateFindings {
   bool knows_deletions = false;
   // If so, these are all the keys that it left deleted after the good seq, by rising short slot.
   std::vector<uint64_t> deleted{};
+  // From level 4 on, with a false stamp: the fingerprint of the table that the entries really
+  // leave, or zeros. It is no part of fields(), and the formats list it after all the other
+  // findings.
+  Digest true_fingerprint{};
 
+  bool has_true_fingerprint() const { return true_fingerprint != Digest(); }
   bool operator==(const StateFindings&) const = default;
   auto fields() { return std::tie(has_false_stamp, knows_deletions, deleted); }
 };

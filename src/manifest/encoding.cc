@@ -114,6 +114,21 @@ static void findings_field(TaggedReader& in, uint8_t tag, std::vector<StreamEnd>
   for (size_t i = 0; i < ends.size(); ++i) ends[i].findings = std::move(findings[i]);
 }
 
+static void fingerprints_field(TaggedWriter& out, uint8_t tag, const std::vector<StreamEnd>& ends) {
+  if (std::ranges::none_of(ends, &StateFindings::has_true_fingerprint, &StreamEnd::findings))
+    return;
+  std::vector<Digest> fingerprints(ends.size());
+  for (size_t i = 0; i < ends.size(); ++i) fingerprints[i] = ends[i].findings.true_fingerprint;
+  out(tag, fingerprints);
+}
+
+static void fingerprints_field(TaggedReader& in, uint8_t tag, std::vector<StreamEnd>& ends) {
+  std::vector<Digest> fingerprints;
+  in(tag, fingerprints);
+  fingerprints.resize(ends.size());
+  for (size_t i = 0; i < ends.size(); ++i) ends[i].findings.true_fingerprint = fingerprints[i];
+}
+
 static void tagged_fields(auto& io, ManifestChange& change) {
   io(1, change.cluster);
   io(2, change.version);
@@ -130,6 +145,7 @@ static void tagged_fields(auto& io, ManifestChange& change) {
   io(13, change.ends);
   io(14, change.root_of_removed);
   findings_field(io, 15, change.ends);
+  fingerprints_field(io, 16, change.ends);
 }
 
 namespace {

@@ -93,9 +93,11 @@ tl::expected<Seq, Refusal> PublishGate::admit(const request::Publish& request,
   // The end of an epoch means the same under every version of the manifest.
   tl::expected<void, Refusal> is_current;
   if (message.topic != kEndOfEpochTopic) is_current = node_.check_version_is_current(now);
-  return is_current.and_then([&] { return check_age_of_id(request); }).and_then([&] {
-    return obstacle ? tl::unexpected(*obstacle) : node_.publish(message);
-  });
+  return is_current.and_then([&] { return check_age_of_id(request); })
+      .and_then([&]() -> tl::expected<Seq, Refusal> {
+        if (obstacle) return tl::unexpected(*obstacle);
+        return standby_ ? standby_->publish(message, now) : node_.publish(message);
+      });
 }
 
 // If the controller cannot judge ids just now, it admits no message that has one.
@@ -107,8 +109,13 @@ tl::expected<void, Refusal> PublishGate::check_age_of_id(const request::Publish&
 }
 
 bool PublishGate::may_be_delivered(const request::Publish& request, Refusal::Kind obstacle) const {
+  if (is_announced(request)) return true;
   if (obstacle != Refusal::kInvalid) return !request.message.publish_id.empty();
   return node_.may_be_retry(request.message) || !check_age_of_id(request);
+}
+
+bool PublishGate::is_announced(const request::Publish& request) const {
+  return standby_ && standby_->has_announced(message_of(request));
 }
 
 bool PublishGate::awaits_conditions(const MessageView& message) const {

@@ -42,6 +42,10 @@ class PublishGate {
   // "refused". An earlier try with its id may have been sent. And unless the obstacle is kInvalid,
   // one that waits in another connection may yet pass.
   bool may_be_delivered(const request::Publish& request, Refusal::Kind obstacle) const;
+  // A takeover may make such a change, even if this controller never admits it.
+  bool is_announced(const request::Publish& request) const;
+  // Whether admit() has written something for a message that it has held.
+  bool needs_step() const { return standby_ && standby_->needs_step(); }
   // Whether a message that screen() has held waits only for statements from after it was sent.
   bool awaits_conditions(const MessageView& message) const;
 

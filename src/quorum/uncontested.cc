@@ -44,6 +44,9 @@ void QuorumService::advance(Uncontested& progress, Time now) {
     if (its.counted.as_of >= oldest) marks[sentinel] = its.counted.held;
   }
   progress.last = std::max(progress.last, std::min(settled, reached_by(quorum(), marks)));
+  if (is_forced()) progress.forced_at = now + suspended_;
+  if (progress.forced_at < oldest)
+    progress.unforced = std::max(progress.unforced, std::min(settled, reached_by(quorum(), marks)));
 }
 
 }  // namespace toruscast::quorum

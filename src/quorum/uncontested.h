@@ -17,6 +17,8 @@ struct Uncontested {
   Source source;
   std::vector<Source> rivals;
   StreamTracker::Mark last;  // It never falls.
+  // The same by a true quorum. The sentinels that a forced one leaves out can go on without it.
+  StreamTracker::Mark unforced{};
 
   // The rest is for the QuorumService alone.
   struct Vote {
@@ -31,6 +33,7 @@ struct Uncontested {
     std::vector<Position> positions;
   };
   std::array<Sentinel, kMaxSentinels> sentinels{};
+  Time forced_at = Time::min();  // The votes from then may be of sentinels that are in doubt.
 };
 
 }  // namespace toruscast::quorum

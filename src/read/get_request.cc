@@ -2,6 +2,7 @@
 
 #include "read/filtered_keys.h"
 #include "standby/lineage.h"
+#include "standby/vouched_keys.h"
 #include "wire/reserved_keys.h"
 
 namespace toruscast::read {
@@ -238,7 +239,12 @@ bool GetRequests::deny(const Request& request, const Parts& parts, ReplySink& re
   const auto [takes_doubt, outlasted] = get->outlasted_fence.value;
   const bool was_copied =
       wait_->owner && held.seq == Seq() && has_copied_since_fence(controller, *wait_->owner, parts);
-  const auto deletion = find_deletion(was_copied ? controller.fence() : outlasted);
+  const auto vouched =
+      standby::read_vouched_keys(controller, get->topic, wait_->owner, parts.keeper);
+  if (!vouched) return finish(replies, reply::Refused{vouched.error()});
+  const bool is_vouched_for = vouched->contains(get->slot);
+  const auto deletion =
+      find_deletion(was_copied || is_vouched_for ? controller.fence() : outlasted);
   const auto doubt = [&](const state::Tombstone& gone) {
     reply::Delivery withheld = to_delivery(get->source, gone);
     withheld.flags.value |= reply::Delivery::kWithheld;
@@ -249,7 +255,7 @@ bool GetRequests::deny(const Request& request, const Parts& parts, ReplySink& re
   if (const auto doubted = find_deletion(controller.fence()); doubted && is_in_doubt && takes_doubt)
     return doubt(*doubted);
   if (!deletion || !approved) return finish(replies, reply::Done{});
-  if (wait_->owner) {
+  if (wait_->owner && !is_vouched_for) {
     const standby::Lineage lineage =
         standby::lineage_of(*wait_->owner, get->topic, parts.settings, parts.owners);
     // A takeover also deletes the keys that it could not copy, and no program must undo those. But

@@ -8,9 +8,17 @@
 
 namespace toruscast::read {
 
+// A transaction is judged by its last message, so that a good seq never divides it.
+Seq MessageJudge::judged_seq(Seq seq) const {
+  if (entry_.index() > controller_->fence()) return seq;
+  const auto message =
+      std::ranges::next(entry_.messages().begin(), seq - entry_.header().first_seq);
+  return seq + (*message).change.after;
+}
+
 bool MessageJudge::is_in_doubt(Seq seq) const {
   return controller_ && (controller_->is_being_revoked() ||
-                         state::is_distrusted(*controller_, entry_.index(), seq));
+                         state::is_distrusted(*controller_, entry_.index(), judged_seq(seq)));
 }
 
 bool MessageJudge::needs_approvals(std::string_view topic) const {
@@ -57,7 +65,7 @@ MessageJudge::Verdict MessageJudge::judge(Seq seq, const StoredMessage& message)
 uint8_t MessageJudge::state_flags(Seq seq, std::string_view topic) const {
   const bool is_in_force =
       controller_ && state::is_in_force(*controller_, parts_.keeper.table(entry_.source()), topic,
-                                        entry_.index(), seq);
+                                        entry_.index(), judged_seq(seq));
   return reply::Delivery::kState | (is_in_force ? 0 : reply::Delivery::kOutOfForce) |
          (is_in_doubt(seq) ? reply::Delivery::kWithheld : 0);
 }

@@ -38,6 +38,7 @@ class MessageJudge {
   uint8_t state_flags(Seq seq, std::string_view topic) const;
 
  private:
+  Seq judged_seq(Seq seq) const;
   bool is_in_doubt(Seq seq) const;
   bool is_behind_on(std::string_view topic) const;
   bool needs_approvals(std::string_view topic) const;

@@ -78,10 +78,10 @@ std::optional<StreamReport> FenceAgreement::report(size_t stream) {
                                                      settings_.fault_budget;
   StreamReport report{logged.last.index,
                       {logged.source, *end, logged.has_good_state && stays_good}};
-  if (*end == logged.last && logged.findings.deleted.size() <=
-                                 FenceBallot::most_deletions(pending_->stops.sources().size())) {
+  const size_t room = FenceBallot::most_deletions(pending_->stops.sources().size());
+  if (*end == logged.last && logged.findings.deleted.size() <= room)
     report.end.findings = logged.findings;
-  }
+  if (room * sizeof(uint64_t) < sizeof(Digest)) report.end.findings.true_fingerprint = {};
   return report;
 }
 

@@ -79,6 +79,12 @@ Bytes encode_ballot(auto ballot) {
   if (std::ranges::any_of(ballot.ends(), &StreamEnd::has_findings)) {
     for (const StreamEnd* end : ballot.ends()) Writer{bytes}(end->findings);
   }
+  if (std::ranges::any_of(ballot.ends(), &StateFindings::has_true_fingerprint,
+                          &StreamEnd::findings)) {
+    for (const StreamEnd* end : ballot.ends()) {
+      if (end->findings.has_false_stamp) Writer{bytes}(end->findings.true_fingerprint);
+    }
+  }
   return bytes;
 }
 
@@ -90,6 +96,11 @@ std::optional<Ballot> decode_ballot(ByteSpan bytes) {
   in(ballot);
   if (!in.done()) {
     for (StreamEnd* end : ballot.ends()) in(end->findings);
+  }
+  if (!in.done()) {
+    for (StreamEnd* end : ballot.ends()) {
+      if (end->findings.has_false_stamp) in(end->findings.true_fingerprint);
+    }
   }
   return in.done() ? std::optional(std::move(ballot)) : std::nullopt;
 }

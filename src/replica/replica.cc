@@ -56,6 +56,7 @@ Replica::Replica(Settings& settings, Disk& disk, ReplicaOptions options)
       pacer_(settings.shape, settings.self, options_.pace),
       keeper_(std::make_unique<state::Keeper>(disk, most_state_keys(settings))) {
   if (settings.level >= kFourthLevel) keeper_->shelf().allow_packs();
+  keeper_->correct_stamps(settings);
   if (!options_.blob_disk) return;
   large_values_ = std::make_unique<LargeValues>(settings, options_.blob_limits, *options_.blob_disk,
                                                 *keeper_, disk_budget_);
@@ -273,7 +274,8 @@ void Replica::equip_controller() {
       *keeper_,
       *quorum_,
       *owners_,
-      std::bind_front(&VersionMarks::last_seq_before, &version_marks_, *own)};
+      std::bind_front(&VersionMarks::last_seq_before, &version_marks_, *own),
+      *digester_};
   if (large_values_) {
     parts.blobs = {&large_values_->store(), large_values_->outbox(), options_.blob_disk};
     large_values_->outbox()->gates().may_send = [this](uint64_t bytes_under_way) {
@@ -306,6 +308,7 @@ void Replica::adopt(Settings next, Time now) {
   log_->set_node_key_tag(settings_.node_key_tag);
   own_up_to_lost_pledges(before);
   keeper_->raise_max_keys(most_state_keys(settings_));
+  keeper_->correct_stamps(settings_);
   if (settings_.level >= kFourthLevel) keeper_->shelf().allow_packs();
   quorum_->adopt(now);
   node_->adopt(settings_, now);

@@ -1,18 +1,18 @@
 #include "replica/stream_end.h"
 
 #include "state/revocation.h"
+#include "wire/release.h"
 
 namespace toruscast {
 namespace {
 
 // For a table that has been built from the entries since before the good seq.
 StateFindings examine(const state::Table& table, Seq good) {
-  if (!table.is_proven()) return {.has_false_stamp = true};
   if (table.tombstones().forgotten_seq() >= good) return {};
   StateFindings findings{.knows_deletions = true};
-  const auto& tombstones = table.tombstones().by_seq();
-  for (auto each = tombstones.upper_bound(good); each != tombstones.end(); ++each)
-    findings.deleted.push_back(state::short_slot(each->second.slot));
+  for (const auto& [seq, gone] : table.tombstones().by_seq()) {
+    if (seq + gone.followers > good) findings.deleted.push_back(state::short_slot(gone.slot));
+  }
   std::ranges::sort(findings.deleted);
   return findings;
 }
@@ -37,8 +37,14 @@ StreamEnd logged_stream_end(const Revocation& revocation, const Settings& settin
   const bool can_judge = last == logged && table.at() == last.index && checkpoint &&
                          *checkpoint <= revocation.good_state_until;
   StreamEnd end{source, last, can_judge && table.is_proven()};
-  if (can_judge && (table.is_proven() || false_stamps.has_caught(controller, keeper)))
-    end.findings = examine(table, revocation.good_state_until);
+  if (end.has_good_state) end.findings = examine(table, revocation.good_state_until);
+  if (table.is_proven() || !false_stamps.has_caught(controller, keeper)) return end;
+  // A tree of approvals needs no good seq, so neither does the finding that saves it.
+  const bool saves_trees = settings.level >= kFourthLevel && last == logged &&
+                           table.at() == last.index && !keeper.is_filling_gap(source) &&
+                           !table.approval_roots().empty();
+  end.findings.has_false_stamp = can_judge || saves_trees;
+  if (saves_trees) end.findings.true_fingerprint = table.fingerprint();
   return end;
 }
 

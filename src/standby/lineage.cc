@@ -3,6 +3,7 @@
 #include <set>
 
 #include "state/revocation.h"
+#include "wire/reserved_keys.h"
 
 namespace toruscast::standby {
 namespace {
@@ -57,8 +58,8 @@ void note_copy(Lineage& lineage, const Controller& donor, const state::Table& ta
     }
   }
   for (const auto& [seq, gone] : table.tombstones().by_seq()) {
-    if (gone.topic != topic || seq <= term_after) continue;
-    if (state::is_distrusted(donor, gone.index, seq)) {
+    if (gone.topic != topic || seq <= term_after || is_intent_key(gone.key)) continue;
+    if (state::is_withheld(donor, gone)) {
       left_out.insert(short_slot(gone.slot));
     } else if (seq > lineage.copied_until) {
       left_out.erase(short_slot(gone.slot));

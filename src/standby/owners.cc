@@ -299,7 +299,7 @@ Result<LoggedRecord> Owners::owner(std::string_view topic) {
   return *sum->holder;
 }
 
-quorum::StreamTracker::Mark Owners::uncontested(std::string_view topic, Source member, Time now) {
+const quorum::Uncontested& Owners::uncontested(std::string_view topic, Source member, Time now) {
   std::vector<Source> rivals;
   for (const auto& [source, each] : group_of(topic).members) {
     if (source != member && settings_.controller(source)) rivals.push_back(source);
@@ -308,11 +308,11 @@ quorum::StreamTracker::Mark Owners::uncontested(std::string_view topic, Source m
   if (progress.source != member || progress.rivals != rivals)
     progress = {member, std::move(rivals)};
   quorum_.advance(progress, now);
-  return progress.last;
+  return progress;
 }
 
 bool Owners::is_final(std::string_view topic, const LoggedRecord& owner, Index index, Time now) {
-  return std::max(index, owner.index) <= uncontested(topic, owner.source(), now).index;
+  return std::max(index, owner.index) <= uncontested(topic, owner.source(), now).last.index;
 }
 
 Duration Owners::age(std::string_view topic, Time now) const {

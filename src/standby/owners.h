@@ -75,7 +75,7 @@ class Owners {
 
   // How far a member's stream is uncontested by the other members. If ownership() then shows no
   // claim above that member's own, every later term begins with all that it has written up to here.
-  quorum::StreamTracker::Mark uncontested(std::string_view topic, Source member, Time now);
+  const quorum::Uncontested& uncontested(std::string_view topic, Source member, Time now);
   // Whether no takeover can lose what the owner has written up to that entry. `owner` is what
   // owner() has given since the last step.
   bool is_final(std::string_view topic, const LoggedRecord& owner, Index index, Time now);

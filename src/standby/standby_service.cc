@@ -39,7 +39,8 @@ size_t StandbyService::find(std::string_view topic) const {
 void StandbyService::adopt() {
   for (const auto& [topic, group] : parts_.settings.standby_groups) {
     if (group.members.contains(parts_.own) && find(topic) == memberships_.size())
-      memberships_.push_back({topic, group.formed_at});
+      memberships_.push_back(
+          {topic, group.formed_at, nullptr, std::make_unique<WriteIntent>(parts_, topic)});
   }
   const Controller& own = *parts_.settings.controller(parts_.own);
   const auto note_kept = [&](const std::string& topic) {
@@ -67,9 +68,25 @@ Time StandbyService::step(Time now) {
     challenge_at_ = now >= challenged_for_ ? Time::max() : challenged_for_;
   }
   for (const Membership& each : memberships_) {
-    if (each.takeover) wake = std::min(wake, each.takeover->step(now));
+    if (each.takeover) wake = std::min({wake, each.takeover->step(now), each.intent->step(now)});
   }
-  return wake;
+  return std::min(wake, vouched_keys_.step(now));
+}
+
+tl::expected<Seq, Refusal> StandbyService::publish(const MessageView& message, Time now) {
+  if (!takeover(message.topic)) return parts_.node.publish(message);
+  return memberships_[find(message.topic)].intent->publish(message, now);
+}
+
+bool StandbyService::has_announced(const MessageView& message) const {
+  const size_t place = find(message.topic);
+  return place < memberships_.size() && memberships_[place].intent->has_announced(message);
+}
+
+bool StandbyService::needs_step() const {
+  return std::ranges::any_of(memberships_, [](const Membership& each) {
+    return each.takeover && each.intent->needs_step();
+  });
 }
 
 Takeover* StandbyService::takeover(std::string_view topic) {
@@ -177,7 +194,7 @@ Verdict StandbyService::may_acknowledge(Membership& membership, Seq seq, Time no
     return tl::unexpected(kDeposed);
   if (seq > parts_.quorum.settled_seq(parts_.own)) return false;
 
-  const Seq uncontested = parts_.owners.uncontested(membership.topic, parts_.own, now).seq;
+  const Seq uncontested = parts_.owners.uncontested(membership.topic, parts_.own, now).unforced.seq;
   if (owner && seq <= uncontested) {
     membership.final_after = owner->copied_after;
     membership.final_until = uncontested;

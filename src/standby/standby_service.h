@@ -2,6 +2,8 @@
 #pragma once
 
 #include "standby/takeover.h"
+#include "standby/vouched_keys.h"
+#include "standby/write_intent.h"
 
 namespace toruscast::standby {
 
@@ -32,6 +34,12 @@ class StandbyService {
   // `asked_at`.
   std::optional<Refusal> check_is_not_cut_off(const MessageView& message, Time asked_at);
 
+  // In place of Node::publish(), for a message that has passed both.
+  tl::expected<Seq, Refusal> publish(const MessageView& message, Time now);
+  // See WriteIntent.
+  bool has_announced(const MessageView& message) const;
+  bool needs_step() const;
+
   // Stands for the topic of a publish that has just been admitted, in 15 bits.
   using Ticket = uint16_t;
   Ticket ticket_for(std::string_view topic) const;
@@ -44,6 +52,7 @@ class StandbyService {
     std::string topic;
     ManifestVersion formed_at;
     std::unique_ptr<Takeover> takeover;  // null while it has no right to the topic
+    std::unique_ptr<WriteIntent> intent{};
     // The publishes between these two seqs are in every later term.
     Seq final_after;
     Seq final_until;
@@ -60,6 +69,7 @@ class StandbyService {
   Verdict may_acknowledge(Membership& membership, Seq seq, Time now);
 
   const ControllerParts parts_;
+  VouchedKeysWriter vouched_keys_{parts_};
   Time challenged_for_;              // the latest publish that needs a challenge of the sentinels
   Time challenge_at_ = Time::max();  // the earliest that has not had one
   // These two only grow, so tickets stay good.

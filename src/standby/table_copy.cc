@@ -1,5 +1,6 @@
 #include "standby/table_copy.h"
 
+#include "standby/write_intent.h"
 #include "state/lookup.h"
 #include "state/revocation.h"
 #include "wire/approval_tree.h"
@@ -107,6 +108,9 @@ Result<TableCopy::Progress> TableCopy::step(Seq settled, Time now) {
       has_moved = queue_.empty() ? has_read_all : publish_next(now);
       has_all_values_ = queue_.empty() && unconfirmed_.empty() && has_read_all.value_or(false);
       if (has_all_values_ && donor_) donors_last_seq_ = keeper_.table(donor_->source).last_seq();
+      if (has_all_values_ && !donors_row(state::slot_of(topic_, kIntentKey))) intent_.clear();
+    } else if (!intent_.empty()) {
+      has_moved = finish_intent();
     } else if (!records_.empty()) {
       has_moved = publish_next_record();
     } else {
@@ -259,10 +263,12 @@ Result<bool> TableCopy::publish_next(Time now) {
   if (auto record =
           is_record_key(old.key) ? rollout::Record::decode(as_text(old.data)) : std::nullopt) {
     records_[next.slot] = {std::string(users_key(old.key)), std::move(*record)};
+  } else if (old.key == kIntentKey) {
+    intent_ = std::move(next.value);
   } else if (is_approval_key(old.key)) {
     const Result<bool> is_copied = copy_approved_deletion(state::decode_value(next.value)->message);
     if (!is_copied.value_or(false)) return is_copied;
-  } else if (!is_copy_approval_key(old.key)) {
+  } else if (!is_copy_approval_key(old.key) && old.key != kVouchedKeysKey) {
     const auto seq = try_publish({.topic = topic_,
                                   .key = old.key,
                                   .expires_unix_ms = old.expires_unix_ms,
@@ -271,6 +277,7 @@ Result<bool> TableCopy::publish_next(Time now) {
                                   .origin = old.origin});
     TRY(seq);
     if (!*seq) return false;
+    if (old.key == kIntentValueKey) intent_value_ = next.value;
     const bool was_kept = old.publish_id.starts_with(rollout::Trial::kKeepIdPrefix);
     copied_[next.slot] = {std::string(old.key), {next.seq, **seq, was_kept}};
     if (**seq == Seq() && !is_reserved_key(old.key)) left_out_.insert(next.slot);
@@ -285,6 +292,16 @@ Result<bool> TableCopy::publish_next(Time now) {
     }
   }
   queue_.pop_front();
+  return true;
+}
+
+// A large value has been copied with the row that announces it.
+Result<bool> TableCopy::finish_intent() {
+  const auto seq = finish_announced_change(intent_, intent_value_, publish_);
+  if (!seq && seq.error().kind == Refusal::kBusy) return false;
+  if (!seq) return tl::unexpected(seq.error().reason);
+  last_seq_ = std::max(last_seq_, *seq);
+  intent_.clear();
   return true;
 }
 

@@ -68,6 +68,7 @@ class TableCopy {
   Result<bool> read_ahead(Time now);
   Result<bool> publish_next(Time now);
   Result<bool> publish_next_record();
+  Result<bool> finish_intent();
   Result<bool> copy_approved_deletion(const StoredMessage& message);
   // Nothing if the controller has no room just now. 0 if the change has no approvals that count,
   // and so is left out.
@@ -103,6 +104,9 @@ class TableCopy {
   std::optional<Index> checked_at_;  // the donor's newest entry at the last search for deleted keys
   // The rollouts' records come last, when the new seqs of all that they name are known.
   std::map<state::Slot, std::pair<std::string, rollout::Record>> records_;
+  // The values of the donor's kIntentKey and kIntentValueKey. The first is not copied.
+  Bytes intent_;
+  Bytes intent_value_;
   bool has_all_values_ = false;
   size_t bytes_in_step_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include "base/fits.h"
 #include "standby/lineage.h"
+#include "standby/vouched_keys.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
 #include "wire/transaction.h"
@@ -58,6 +59,11 @@ tl::expected<Term, Refusal> Takeover::claim(bool accepts_risk, Origin asker) {
 
   const bool has_claimed = ownership->is_claimed_by(parts_.own);
   accepts_risk |= has_claimed && accepts_risk_;
+  if (parts_.quorum.is_forced() && !accepts_risk) {
+    return refuse(Refusal::kInvalid,
+                  "the quorum is forced, so the owner may be acknowledging values that this "
+                  "takeover would erase. Wait for a true quorum, or add --accept-risk");
+  }
   // A claim stops the topic, so it is not made for a takeover that cannot end.
   if (const Result<> fences = check_fences(); !fences)
     return refuse(Refusal::kNotReady, fences.error());
@@ -232,7 +238,8 @@ bool Takeover::must_renew(const Ownership& ownership, Time now) const {
   return ownership.owner() && ownership.newest.source == parts_.own &&
          (ownership.owner()->is_presumed ||
           std::ranges::any_of(parts_.settings.standby_groups.at(topic_).members, is_out_since)) &&
-         check_fences() && parts_.owners.age(topic_, now) <= kFreshFor;
+         !parts_.quorum.is_forced() && check_fences() &&
+         parts_.owners.age(topic_, now) <= kFreshFor;
 }
 
 // StandbyService admits no client's write once this node has the higher claim.
@@ -273,8 +280,9 @@ Time Takeover::step(Time now) {
 Result<bool> Takeover::advance(const Ownership& ownership, Time now) {
   const LoggedRecord own = **parts_.owners.record_of(topic_, parts_.own);
   const Result<> is_handed_over = hand_over_.await_others(ownership, now);
+  const quorum::Uncontested& confirmed = parts_.owners.uncontested(topic_, parts_.own, now);
   // planted: a-copy-does-not-wait-for-its-claim
-  if (!donor_ && parts_.owners.uncontested(topic_, parts_.own, now).index < own.index)
+  if (!donor_ && (accepts_risk_ ? confirmed.last : confirmed.unforced).index < own.index)
     return fail("too few sentinels have confirmed the claim; see `toruscast torus`");
   TRY(check_fences());
   TRY(check_donor(ownership, accepts_risk_));
@@ -332,8 +340,10 @@ Result<bool> Takeover::copy_keys(const Ownership& ownership, Time now) {
   TRY(progress);
   if (*progress != TableCopy::Progress::kDone) return *progress == TableCopy::Progress::kMoving;
   // The next record makes this table the one that later owners copy, so it must outlast this node.
+  const quorum::QuorumHolds holds =
+      accepts_risk_ ? parts_.quorum.holds(parts_.own) : parts_.quorum.unforced_holds(parts_.own);
   // planted: a-term-begins-before-a-quorum-has-its-keys
-  if (parts_.quorum.holds(parts_.own).state < copy_->last_seq()) {
+  if (holds.state < copy_->last_seq()) {
     parts_.node.mark_awaited();
     return fail("too few sentinels have the copied keys yet; see `toruscast torus`");
   }
@@ -390,6 +400,10 @@ Lineage Takeover::lineage_of_copy(const Ownership& ownership, const Controller* 
   if (donor) {
     const LoggedRecord& record = *donor_of(ownership, accepts_risk_);
     lineage = lineage_of(record, topic_, parts_.settings, parts_.owners);
+    if (const auto vouched = read_vouched_keys(*donor, topic_, record, parts_.keeper)) {
+      std::erase_if(lineage.left_out,
+                    [&](uint64_t key) { return std::ranges::binary_search(vouched->slots, key); });
+    }
     note_copy(lineage, *donor, parts_.keeper.table(donor->source), topic_,
               record.is_presumed ? Seq() : record.copied_after, copy_->left_out());
     if (!check_donor(ownership, /*accepts_risk=*/false)) lineage = {};

@@ -1,25 +1,11 @@
 // One controller's part in one topic that has standbys. See docs/guide/standby.md.
 #pragma once
 
-#include "node/node.h"
+#include "standby/controller_parts.h"
 #include "standby/hand_over.h"
-#include "standby/owners.h"
 #include "standby/table_copy.h"
 
 namespace toruscast::standby {
-
-// What a takeover works with. All of it must outlive the takeover.
-struct ControllerParts {
-  const Settings& settings;
-  Source own;
-  Node& node;
-  state::Keeper& keeper;
-  quorum::QuorumService& quorum;
-  Owners& owners;
-  // No later message of its own is of an earlier version. Nothing if one may yet come.
-  std::function<std::optional<Seq>(ManifestVersion)> last_seq_before;
-  BlobParts blobs;
-};
 
 // A takeover is three records in the controller's own table:
 //

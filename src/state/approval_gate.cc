@@ -45,6 +45,17 @@ std::optional<ApprovalRecord> record_before(const Entry& entry, Seq seq, std::st
   return found;
 }
 
+// The entry's own tree may have been dropped since.
+ApprovalTree records_in(const Entry& entry, std::string_view topic) {
+  ApprovalTree records;
+  for (const StoredMessage& message : entry.messages()) {
+    if (message.topic != topic || !is_approval_key(message.key)) continue;
+    if (const ApprovalRecordPtr record = IndexedApproval::of(message).record)
+      records.set(record->subject, record);
+  }
+  return records;
+}
+
 }  // namespace
 
 ApprovalGate::ApprovalGate(std::string_view topic, const Settings& settings, const Keeper& keeper,
@@ -163,8 +174,48 @@ Result<> ApprovalGate::check_dropped_ranks(Source source, uint64_t rank) const {
   return {};
 }
 
+ApprovalVerdict ApprovalGate::check_is_whole(const ApprovalRecord& record,
+                                             const ApprovalTree* also) const {
+  const auto has_come = [&](const SubjectPrefix& other) {
+    return (also && also->completes(record, other)) ||
+           std::ranges::any_of(trees_.held, [&](const HeldTree& each) {
+             return each.tree->completes(record, other);
+           });
+  };
+  if (std::ranges::all_of(record.others.value, has_come)) return {};
+  if (auto verdict = lacks_origin(); verdict.kind == ApprovalVerdict::kNotYet) return verdict;
+  return {ApprovalVerdict::kWithhold,
+          "that change was approved as part of a transaction, and the rest has not been published. "
+          "Publish all of it, or have the key approved again"};
+}
+
+ApprovalVerdict ApprovalGate::check_lost_ranks(Source source, uint64_t rank) const {
+  ApprovalVerdict verdict;
+  for (const MissingTree& tree : trees_.lost_ranks) {
+    if (rank >= tree.highest_rank || is_superseded(tree) ||
+        tree.ended_in <= keys_began_in(source, term_->policy.topic, settings_))
+      continue;
+    if (!tree.is_coming)
+      return verdict_of(outranked_by_dropped(tree.source), ApprovalVerdict::kWithhold);
+    verdict = {ApprovalVerdict::kNotYet, describe_fetch(tree.source)};
+  }
+  return verdict;
+}
+
+ApprovalVerdict ApprovalGate::check_standing(Source source, const Slot& slot,
+                                             const ApprovalRecord& record,
+                                             const ApprovalTree* also) const {
+  if (auto verdict = check_is_whole(record, also); !verdict || trees_.lost_ranks.empty())
+    return verdict;
+  const ApprovalRecordPtr best = newest(slot).first;
+  const bool is_same = best && best->content == record.content;
+  return check_lost_ranks(source, std::max(record.rank(), is_same ? best->rank() : 0));
+}
+
 Result<> ApprovalGate::check_is_no_replay(Source source, uint64_t rank,
                                           uint64_t now_unix_us) const {
+  if (const ApprovalVerdict verdict = check_lost_ranks(source, rank); !verdict)
+    return tl::unexpected(verdict.reason);
   for (const MissingTree& tree : trees_.missing) {
     if (rank < tree.highest_rank && tree.highest_rank <= now_unix_us &&
         tree.ended_in > keys_began_in(source, term_->policy.topic, settings_))
@@ -198,6 +249,7 @@ ApprovalVerdict ApprovalGate::check_row(Source source, const Slot& slot) const {
       !verdict)
     return verdict;
   if (auto verdict = check_is_in_term(source, row->second.seq); !verdict) return verdict;
+  if (auto verdict = check_standing(source, slot, *record); !verdict) return verdict;
   return check_missing_ranks(source, row->second.seq, record->rank());
 }
 
@@ -224,14 +276,16 @@ ApprovalVerdict ApprovalGate::check_copy(Source source, const StoredMessage& mes
   const Digest content = content_of(message);
   const ApprovalRecordPtr current = newest(slot).first;
   if (current && current->content == content &&
-      (as_history || check_dropped_ranks(source, current->rank())))
+      (as_history ||
+       (check_dropped_ranks(source, current->rank()) && check_standing(source, slot, *current))))
     return {};
   const ApprovalRecordPtr record = record_of_copy(source, slot_of(message.topic, message.key));
   if (!record || record->content != content) return lacks_approvals();
   const bool counts = as_history ? settings_.approved_topics.ever_met(*term_, record->signatures)
                                  : meets(term_->policy, record->signatures) &&
                                        (!current || record->rank() > current->rank()) &&
-                                       check_dropped_ranks(source, record->rank());
+                                       check_dropped_ranks(source, record->rank()) &&
+                                       check_standing(source, slot, *record);
   return counts && record->has_good_signatures(settings_.cluster, slot) ? ApprovalVerdict()
                                                                         : lacks_approvals();
 }
@@ -251,6 +305,10 @@ ApprovalVerdict ApprovalGate::check_logged(const Entry& entry, Seq seq,
   const bool has_origin = !record->is_inherited || (origin && origin->content == record->content);
   ApprovalVerdict verdict =
       has_origin ? check_missing_ranks(source, seq, record->rank()) : lacks_origin();
+  if (verdict && !(verdict = check_standing(source, slot, *record)) && record->others.is_set()) {
+    const ApprovalTree beside = records_in(entry, message.topic);
+    verdict = check_standing(source, slot, *record, &beside);
+  }
   if (!verdict && is_behind) verdict.kind = ApprovalVerdict::kNotYet;
   return verdict;
 }
@@ -267,6 +325,9 @@ ApprovalVerdict ApprovalGate::check_knows_all_keys() const {
 // The rank of an inherited value may be forged, and must not keep its key from being deleted.
 ApprovalVerdict ApprovalGate::check_absence(const Slot& slot) const {
   if (auto verdict = check_knows_all_keys(); !verdict) return verdict;
+  if (const ApprovalRecordPtr last = newest(slot).first; last && !is_value(last)) {
+    if (auto verdict = check_is_whole(*last); !verdict) return verdict;
+  }
   const auto is_deleted_since = [&](const ApprovalRecord& value) {
     return std::ranges::any_of(trees_.held, [&](const HeldTree& each) {
       const ApprovalRecordPtr record = record_of(each.source, slot);
@@ -296,6 +357,7 @@ ApprovalVerdict ApprovalGate::check_deletion(Source source, const Slot& slot) co
           verdict_of(check_dropped_ranks(source, record->rank()), ApprovalVerdict::kWithhold);
       !verdict)
     return verdict;
+  if (auto verdict = check_lost_ranks(source, record->rank()); !verdict) return verdict;
   const ApprovalRecordPtr own = record_of(source, slot);
   const Source deleter = own && own->content == kDeletedContent ? source : its_source;
   return check_missing_ranks(deleter, seq_of_record(deleter, slot), record->rank());
@@ -307,8 +369,9 @@ std::vector<std::pair<Source, Slot>> ApprovalGate::missing_from(std::span<const 
   for (const HeldTree& held : trees_.held) {
     const auto look_at = [&](const Slot& slot) {
       const auto has_it = [&](Source each) { return bool(check_row(each, slot)); };
-      if (is_value(held.tree->find(slot)) && std::ranges::none_of(sources, has_it) &&
-          !check_absence(slot))
+      const ApprovalRecordPtr record = held.tree->find(slot);
+      if (record && (is_value(record) || record->others.is_set()) &&
+          std::ranges::none_of(sources, has_it) && !check_absence(slot))
         missing.emplace_back(held.source, slot);
     };
     if (named.empty()) std::ranges::for_each(held.tree->records() | std::views::keys, look_at);

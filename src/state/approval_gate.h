@@ -77,6 +77,13 @@ class ApprovalGate {
   // Fails if any other controller has or may have had a newer approval of that key, for another
   // content.
   Result<> check_is_newest(Source source, const Slot& slot, const ApprovalRecord& record) const;
+  // Whether each other key of the record's transaction has had that change or a later one, in any
+  // controller's tree or in `also`. A takeover copies the keys one by one, so no rule of validity
+  // can ask for this.
+  ApprovalVerdict check_is_whole(const ApprovalRecord& record,
+                                 const ApprovalTree* also = nullptr) const;
+  // Whether a tree that has gone had no higher rank, by the marks that every node has checked.
+  ApprovalVerdict check_lost_ranks(Source source, uint64_t rank) const;
   // Fails if a keeper that has since been revoked had dropped a higher rank, unless that lies in
   // the future. Only a controller asks this, since the nodes' clocks would not agree.
   Result<> check_is_no_replay(Source source, uint64_t rank, uint64_t now_unix_us) const;
@@ -84,6 +91,9 @@ class ApprovalGate {
  private:
   ApprovalVerdict check_copy(Source source, const StoredMessage& message, bool as_history) const;
   Result<> check_dropped_ranks(Source source, uint64_t rank) const;
+  // check_is_whole() and check_lost_ranks(), for that source's record of a key.
+  ApprovalVerdict check_standing(Source source, const Slot& slot, const ApprovalRecord& record,
+                                 const ApprovalTree* also = nullptr) const;
   ApprovalVerdict check_is_in_term(Source source, Seq seq) const;
   // For an inherited record that none of the trees at hand vouches for.
   ApprovalVerdict lacks_origin() const;

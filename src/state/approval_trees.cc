@@ -1,5 +1,6 @@
 #include "state/approval_trees.h"
 
+#include "broadcast/rank_marks.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
 
@@ -34,6 +35,12 @@ std::vector<ManifestVersion> ends_of(const Controller& controller,
     if (fences_tree(key, controller, term)) ends.push_back(key.first_version);
   }
   return ends;
+}
+
+// 0 if there is none.
+ManifestVersion last_end(const Controller& controller, const ApprovedTopics::Term& term) {
+  const std::vector<ManifestVersion> ends = ends_of(controller, term);
+  return ends.empty() ? ManifestVersion() : std::ranges::max(ends);
 }
 
 // Only the controller's own stamp says what ranks the trees had, and a repeated stamp does not say
@@ -119,25 +126,34 @@ ApprovalTrees find_trees(const ApprovedTopics::Term& term, const Settings& setti
     add_dropped_trees(controller, table, term, trees);
     if (const ManifestVersion loss = last_loss(controller, table, term); loss > ManifestVersion())
       trees.missing.push_back({source, loss, /*is_coming=*/false});
+    const RankMarks marks = rank_marks_in(table.approval_roots(), term, version);
+    if (marks.of_earlier > 0)
+      trees.lost_ranks.push_back({source, marks.earlier_ended_in, false, marks.of_earlier});
 
     // The rules of validity check no root of a topic that the controller does not have.
-    if (controller.right_under(version, topic) == TopicRight::kNone) continue;
     const ManifestVersion since = tree_since(term, controller, version);
-    const Digest root = table.approval_root(topic, since);
-    if (root == Digest()) continue;
+    const Digest root = controller.right_under(version, topic) == TopicRight::kNone
+                            ? Digest()
+                            : table.approval_root(topic, since);
+    if (root == Digest()) {
+      if (marks.of_tree > 0)
+        trees.lost_ranks.push_back({source, last_end(controller, term), false, marks.of_tree});
+      continue;
+    }
     const bool is_dropped = controller.has_dropped_state(topic, version);
     if (const ApprovalTree& tree = table.approvals().tree(topic, since); tree.root() == root) {
       trees.held.push_back({source, &tree, is_dropped});
       continue;
     }
     // An attacker may have left a table that no node can fetch. Once it is revoked, that must not
-    // stop the values that are published afterwards.
-    const std::vector<ManifestVersion> ends = ends_of(controller, term);
+    // stop the values that are approved afterwards.
     const bool has_ended = is_dropped || table.at() <= controller.fence() ||
                            is_revoked_stamp(controller, table.manifest());
-    trees.missing.push_back(
-        {source, has_ended && !ends.empty() ? std::ranges::max(ends) : ManifestVersion(),
-         is_being_fetched(source, keeper)});
+    MissingTree tree{source, has_ended ? last_end(controller, term) : ManifestVersion(),
+                     is_being_fetched(source, keeper)};
+    trees.missing.push_back(tree);
+    tree.highest_rank = marks.of_tree;
+    if (has_ended) trees.lost_ranks.push_back(tree);
   }
   return trees;
 }

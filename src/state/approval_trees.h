@@ -34,6 +34,9 @@ struct ApprovalTrees {
   std::vector<HeldTree> held;
   std::vector<DroppedTree> dropped;
   std::vector<MissingTree> missing;
+  // The trees that have ended and are not held, by their RankMarks. They may be in the other lists
+  // too.
+  std::vector<MissingTree> lost_ranks;
 };
 
 // The result points into the keeper's tables.

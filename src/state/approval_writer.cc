@@ -18,8 +18,10 @@ std::string describe_time(uint64_t unix_us) {
   return fmt::format("{:%FT%TZ}", fmt::gmtime(time_t(std::min(unix_us / 1'000'000, kEndOf9999))));
 }
 
-Result<> check_approval(const Approval& approval, std::string_view key, const Digest& content,
-                        const ApprovalPolicy& policy, const ClusterId& cluster) {
+Result<> check_approval(const Approval& approval, const OtherChanges& others, std::string_view key,
+                        const Digest& content, const ApprovedTopics::Term& term,
+                        const ClusterId& cluster) {
+  const ApprovalPolicy& policy = term.policy;
   const ApproverSignature& signature = approval.signature;
   if (cluster_id(approval.cluster) != cluster)
     return fail("is for another cluster, {:?}", approval.cluster.substr(0, 80));
@@ -33,47 +35,82 @@ Result<> check_approval(const Approval& approval, std::string_view key, const Di
   if (std::ranges::count(policy.approvers, signature.approver) == 0)
     return fail("is by {}, which is not one of its approvers", node_key_text(signature.approver));
   if (signature.signed_unix_us == 0) return fail("has no date; set its approver's clock");
-  if (!signature.is_good_for(cluster, approval_subject(policy.topic, key), content))
+  if (approval.others.is_set() && !term.is_at_fourth_level()) {
+    return fail(
+        "is for a transaction, which needs level 4. Raise the level, or run `toruscast approve` "
+        "for "
+        "one key at a time");
+  }
+  if (others.size() != approval.others.value || others.size() >= kMaxApprovedChanges) {
+    return fail("is for a transaction of {} keys, and comes with the approvals of {}",
+                approval.others.value + 1, others.size() + 1);
+  }
+  if (!signature.is_good_for(cluster, approval_subject(policy.topic, key), content, others))
     return fail("has a wrong signature, so it is damaged or forged");
   return {};
 }
 
+// Good signatures, each with the other changes that it names.
+using Candidates = std::vector<std::pair<ApproverSignature, OtherChanges>>;
+
+// The newest of each approver that can stand in a record with those others, newest first.
+std::vector<ApproverSignature> newest_signatures(const Candidates& candidates,
+                                                 const OtherChanges& others) {
+  std::vector<ApproverSignature> newest;
+  for (const auto& [signature, named] : candidates) {
+    if (!named.empty() && named != others) continue;
+    const auto same = std::ranges::find(newest, signature.approver, &ApproverSignature::approver);
+    if (same == newest.end()) {
+      newest.push_back(signature);
+    } else if (same->signed_unix_us < signature.signed_unix_us) {
+      *same = signature;
+    }
+  }
+  std::ranges::sort(newest, std::greater(), &ApproverSignature::signed_unix_us);
+  return newest;
+}
+
 }  // namespace
 
-Result<std::vector<ApproverSignature>> choose_signatures(std::span<const Approval> approvals,
-                                                         std::string_view key,
-                                                         const Digest& content,
-                                                         const ApprovalPolicy& policy,
-                                                         const ClusterId& cluster) {
+Result<> ApprovalWriter::choose_signatures(std::string_view key, ApprovalRecord& record) const {
   // A transaction's other approvals are no mistake, unless they are all that there is.
-  const bool has_key = std::ranges::count(approvals, key, &Approval::key) > 0;
-  std::vector<ApproverSignature> good;
+  const bool has_key = std::ranges::count(approvals_, key, &Approval::key) > 0;
+  Candidates candidates;
+  std::set<OtherChanges> transactions{OtherChanges()};
   std::string mistake;
-  for (const Approval& approval : approvals) {
+  for (const Approval& approval : approvals_) {
     if (has_key && approval.key != key) continue;
-    if (const Result<> checked = check_approval(approval, key, content, policy, cluster);
+    const OtherChanges others = others_of(approval, approvals_);
+    if (const Result<> checked =
+            check_approval(approval, others, key, record.content, term_, settings_.cluster);
         !checked) {
       mistake = "One that was given " + checked.error();
       continue;
     }
-    const ApproverSignature& signature = approval.signature;
-    const auto same = std::ranges::find(good, signature.approver, &ApproverSignature::approver);
-    if (same == good.end()) {
-      good.push_back(signature);
-      continue;
-    }
-    if (mistake.empty()) mistake = "Two that were given are by the same approver";
-    if (same->signed_unix_us < signature.signed_unix_us) *same = signature;
+    candidates.emplace_back(approval.signature, others);
+    transactions.insert(others);
   }
-  if (good.size() < policy.needed) {
-    return fail(
-        "a change of {} needs {} of its {} approvers, and {} approved that of {:?}. {}",
-        policy.topic, policy.needed, policy.approvers.size(), good.size(), key.substr(0, 80),
-        mistake.empty() ? "Give what `toruscast approve` has written with --approval" : mistake);
+  // The empty one comes first, so a record names a transaction only if one of its signatures does.
+  const ApprovalPolicy& policy = term_.policy;
+  size_t most = 0;
+  for (const OtherChanges& others : transactions) {
+    std::vector<ApproverSignature> good = newest_signatures(candidates, others);
+    most = std::max(most, good.size());
+    if (good.size() < policy.needed) continue;
+    good.resize(policy.needed);
+    if (good.back().signed_unix_us <= record.rank()) continue;
+    record.signatures = std::move(good);
+    record.others = {others};
   }
-  std::ranges::sort(good, std::greater(), &ApproverSignature::signed_unix_us);
-  good.resize(policy.needed);
-  return good;
+  if (!record.is_unsigned()) return {};
+  if (mistake.empty() && most < candidates.size()) {
+    mistake = transactions.size() > 2 ? "Those that were given are for different transactions"
+                                      : "Two that were given are by the same approver";
+  }
+  return fail(
+      "a change of {} needs {} of its {} approvers, and {} approved that of {:?}. {}", policy.topic,
+      policy.needed, policy.approvers.size(), most, key.substr(0, 80),
+      mistake.empty() ? "Give what `toruscast approve` has written with --approval" : mistake);
 }
 
 ApprovalWriter::ApprovalWriter(const ApprovedTopics::Term& term, Source own, Table& draft,
@@ -103,6 +140,7 @@ tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
   }
   std::vector<WrittenApproval> written;
   std::vector<ApprovalRecordPtr> records;
+  std::vector<ApprovalRecord> to_complete;
   for (const MessageView& change : changes) {
     const bool is_copy = is_copy_key(change.key) && !change.change.is_deletion;
     if (is_reserved_key(change.key) && !is_copy) continue;
@@ -121,6 +159,7 @@ tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
           gate_.check_is_no_replay(own_, record->rank(), change.origin.unix_ms * 1000);
       if (!is_new) return unapproved(is_new.error());
     }
+    if (!is_takeover_ && record->others.is_set()) to_complete.push_back(*record);
     if (is_copy) {
       written.push_back(
           {copy_approval_key(as_text(record->subject)), ApprovalMessage{*record}.encode()});
@@ -136,7 +175,15 @@ tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
     replaced.push_back(tree_.find(record->subject));
     tree_.set(record->subject, record);
   }
+  const bool is_whole = std::ranges::all_of(to_complete, [this](const ApprovalRecord& record) {
+    return bool(gate_.check_is_whole(record, &tree_));
+  });
   for (size_t i = 0; i < records.size(); ++i) tree_.set(records[i]->subject, replaced[i]);
+  if (!is_whole) {
+    return unapproved(
+        "the approvals are for a transaction, and this is only a part of it. Send all its changes "
+        "with `toruscast txn`, or have this one approved by itself");
+  }
   // A value from before approvals may have filled its entry, and the takeover must go on without
   // it.
   if (records.size() == 1 && records[0]->is_unsigned()) {
@@ -159,36 +206,35 @@ tl::expected<std::vector<WrittenApproval>, Refusal> ApprovalWriter::write(
   return written;
 }
 
-Result<std::vector<ApproverSignature>> ApprovalWriter::inherit(const MessageView& change) const {
+Result<> ApprovalWriter::inherit(const MessageView& change, ApprovalRecord& record) const {
   const Slot slot = slot_of(change.topic, change.key);
   const Digest content = content_of(change);
   ApprovalRecordPtr best;
   for (const Controller& each : settings_.controllers) {
-    const ApprovalRecordPtr record = is_reserved_key(change.key)
-                                         ? gate_.record_of_copy(each.source, slot)
-                                         : gate_.record_of(each.source, slot);
-    if (record && record->content == content && (!best || record->rank() > best->rank()))
-      best = record;
+    const ApprovalRecordPtr its = is_reserved_key(change.key)
+                                      ? gate_.record_of_copy(each.source, slot)
+                                      : gate_.record_of(each.source, slot);
+    if (its && its->content == content && (!best || its->rank() > best->rank())) best = its;
   }
   if (!best || !is_for_all_and_for_good(change)) return fail("no controller has approvals for it");
-  return best->signatures;
+  record.signatures = best->signatures;
+  record.others = best->others;
+  return {};
 }
 
 Result<ApprovalRecord> ApprovalWriter::record_for(const MessageView& change) const {
   ApprovalRecord record{since_, slot_of(change.topic, change.key), content_of(change)};
   if (change.change.is_deletion) record.deleted_key = change.key;
-  auto signatures = is_takeover_ ? inherit(change)
-                                 : choose_signatures(approvals_, change.key, record.content,
-                                                     term_.policy, settings_.cluster);
+  const Result<> is_signed =
+      is_takeover_ ? inherit(change, record) : choose_signatures(change.key, record);
   const ApprovalRecordPtr current = tree_.find(record.subject);
-  if (!signatures && is_takeover_ && (!current || current->is_unsigned())) {
+  if (!is_signed && is_takeover_ && (!current || current->is_unsigned())) {
     record.is_inherited = true;
     // A value that an approved change has replaced must not come back when approvals end.
     if (!change.change.is_deletion) TRY(gate_.check_is_newest(own_, record.subject, record));
     return record;
   }
-  TRY(signatures);
-  record.signatures = *std::move(signatures);
+  TRY(is_signed);
   record.is_inherited = !meets(term_.policy, record.signatures);
   return check_is_newer(std::move(record), change.key);
 }
@@ -200,7 +246,7 @@ Result<ApprovalRecord> ApprovalWriter::record_for_copy(const MessageView& copy) 
   const ApprovalRecordPtr current = tree_.find(slot_of(value.topic, value.key));
   Result<ApprovalRecord> record = ApprovalRecord{since_, {}, content_of(copy)};
   if (is_takeover_) {
-    TRY(inherit(copy).map([&](auto signatures) { record->signatures = std::move(signatures); }));
+    TRY(inherit(copy, *record));
   } else {
     record = current && current->content == record->content ? *current : record_for(value);
     TRY(record);

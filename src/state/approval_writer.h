@@ -13,14 +13,6 @@ struct WrittenApproval {
   Bytes data;
 };
 
-// The newest signatures that the policy needs, out of a publisher's approvals. The error says what
-// is wrong with those, in words for that publisher.
-Result<std::vector<ApproverSignature>> choose_signatures(std::span<const Approval> approvals,
-                                                         std::string_view key,
-                                                         const Digest& content,
-                                                         const ApprovalPolicy& policy,
-                                                         const ClusterId& cluster);
-
 // For one publish.
 class ApprovalWriter {
  public:
@@ -35,7 +27,10 @@ class ApprovalWriter {
  private:
   Result<ApprovalRecord> record_for(const MessageView& change) const;
   Result<ApprovalRecord> record_for_copy(const MessageView& copy) const;
-  Result<std::vector<ApproverSignature>> inherit(const MessageView& change) const;
+  // Each of these two gives the record its signatures. The first takes the newest that the policy
+  // needs, out of the publisher's approvals, and its error is in words for that publisher.
+  Result<> choose_signatures(std::string_view key, ApprovalRecord& record) const;
+  Result<> inherit(const MessageView& change, ApprovalRecord& record) const;
   // The record to write: this one, or the tree's if it only repeats that.
   Result<ApprovalRecord> check_is_newer(ApprovalRecord record, std::string_view key) const;
 

@@ -42,8 +42,7 @@ std::optional<Tombstone> find_deletion(const Controller& controller, const Table
       (table.at() < controller.fence() || has_unchecked_stamp(controller, table)))
     return std::nullopt;
   if (const Tombstone* known = table.tombstones().find(slot); known && known->index >= kept->second)
-    return is_distrusted(controller, known->index, known->seq) ? std::nullopt
-                                                               : std::optional(*known);
+    return is_withheld(controller, *known) ? std::nullopt : std::optional(*known);
   if (held.kept_from != kept->second || held.seq > table.last_seq()) return std::nullopt;
   if (outlasted != controller.fence() &&
       may_have_gone_in_attack(controller, table, slot, held, notes_fences))

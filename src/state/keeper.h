@@ -46,6 +46,8 @@ class Keeper {
   // For each source. It never falls, so the keys that an earlier limit has allowed stay.
   size_t max_keys() const { return max_keys_; }
   void raise_max_keys(size_t max_keys);
+  // Takes the true fingerprints that the fences have recorded for false stamps.
+  void correct_stamps(const Settings& settings);
   const std::map<Source, Table>& tables() const { return tables_; }
   // How often a table has had to go on after entries that it was not shown.
   uint64_t gaps() const { return gaps_; }

@@ -1,6 +1,8 @@
 #include "state/revocation.h"
 
 #include "wire/codec.h"
+#include "wire/reserved_keys.h"
+#include "wire/transaction.h"
 
 namespace toruscast::state {
 namespace {
@@ -77,6 +79,7 @@ std::vector<Slot> withheld_slots(const Controller& controller, const Table& tabl
   for (const ControllerKey& key : controller.keys) {
     if (key.starts_after) good = std::min(good, key.good_state_until);
   }
+  good = good - std::min<uint64_t>(good.value, kMaxOperations);
   std::vector<Slot> slots;
   visit_rows(table, topic, good, [&](const Slot& slot, const Row& row) {
     if (is_withheld(controller, row)) slots.push_back(slot);
@@ -110,7 +113,7 @@ bool may_have_forgotten_attackers_deletion(const Controller& controller, const T
 bool has_distrusted_changes(const Controller& controller, const Table& table,
                             std::string_view topic) {
   const auto is_distrusted_deletion = [&](const Tombstone& gone) {
-    return gone.topic == topic && is_distrusted(controller, gone.index, gone.seq);
+    return gone.topic == topic && !is_intent_key(gone.key) && is_withheld(controller, gone);
   };
   return may_have_forgotten_attackers_deletion(controller, table, topic) ||
          !withheld_slots(controller, table, topic).empty() ||
@@ -131,6 +134,12 @@ Seq named_good_seq(const Controller& controller) {
 bool has_false_stamp(const Controller& controller) {
   const ControllerKey* fence = latest_fence(controller);
   return fence && fence->findings.has_false_stamp;
+}
+
+std::optional<Digest> true_fingerprint(const Controller& controller) {
+  const ControllerKey* fence = latest_fence(controller);
+  if (!fence || !fence->findings.has_true_fingerprint()) return std::nullopt;
+  return fence->findings.true_fingerprint;
 }
 
 bool is_revoked_stamp(const Controller& controller, ManifestVersion chosen_under) {

@@ -11,8 +11,12 @@ namespace toruscast::state {
 
 // Whether the message is from before a fence, and after the last good seq that was named with it.
 bool is_distrusted(const Controller& controller, Index index, Seq seq);
+// A good seq inside a transaction leaves all of it out.
 inline bool is_withheld(const Controller& controller, const Row& row) {
-  return is_distrusted(controller, row.index, row.seq);
+  return is_distrusted(controller, row.index, row.seq + row.followers);
+}
+inline bool is_withheld(const Controller& controller, const Tombstone& gone) {
+  return is_distrusted(controller, gone.index, gone.seq + gone.followers);
 }
 
 // As Table::changed_after(), but without the rows that are withheld.
@@ -47,6 +51,8 @@ Seq good_state_until(const Controller& controller);
 Seq named_good_seq(const Controller& controller);
 // Whether the sentinels have found the stamp at the latest fence to be false. No seq can then hold.
 bool has_false_stamp(const Controller& controller);
+// If so, the fingerprint that it should have had, if they have recorded that.
+std::optional<Digest> true_fingerprint(const Controller& controller);
 
 // Whether a stamp whose topics were chosen under that version is the revoked controller's. Its
 // successor repeats it until it has the table.

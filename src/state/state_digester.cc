@@ -1,6 +1,7 @@
 #include "state/state_digester.h"
 
 #include "base/fits.h"
+#include "broadcast/rank_marks.h"
 #include "state/revocation.h"
 #include "wire/reserved_keys.h"
 
@@ -18,6 +19,10 @@ Refusal lacks_state() {
 bool fits_in_entry(Stamp stamp, const TermClaims& claims) {
   stamp.repeated_from = kFirstManifest;
   return encode_stamp(stamp, claims).size() <= kMaxStampBytes;
+}
+
+void forget_first(DroppedTopics& dropped) {
+  dropped.erase(std::ranges::min_element(dropped, {}, &DroppedTopics::value_type::second));
 }
 
 Refusal keeps_too_many_topics() {
@@ -115,13 +120,16 @@ Stamp StateDigester::as_successor(Stamp revoked, const Header& last) {
   for (const auto& [topic, since] : revoked.topics) revoked.dropped[topic] = last.last_seq();
   std::erase_if(revoked.dropped,
                 [&](const auto& each) { return !controller_.ever_had(each.first, last.manifest); });
-  const bool has_seq = named_good_seq(controller_) > Seq();
+  const std::optional<Digest> corrected = true_fingerprint(controller_);
+  if (corrected && last.index == controller_.fence()) revoked.fingerprint = *corrected;
+  const bool has_seq = named_good_seq(controller_) > Seq() && !has_false_stamp(controller_);
   const auto has_tree = [&](const auto& each) { return tree_in(revoked, each.first).has_value(); };
-  const bool wants_trees = !has_given_up_trees_ && std::ranges::any_of(revoked.topics, has_tree);
+  const bool wants_trees = !has_given_up_trees_ && (corrected || !has_false_stamp(controller_)) &&
+                           std::ranges::any_of(revoked.topics, has_tree);
   // An attacker may have filled its stamp, which then has no room to say that it is repeated.
   const bool can_repeat =
       fits_in_entry({.topics = revoked.topics, .approval_roots = revoked.approval_roots}, claims_);
-  const bool keeps_table = (has_seq || wants_trees) && !has_false_stamp(controller_) && can_repeat;
+  const bool keeps_table = (has_seq || wants_trees) && can_repeat;
   revoked.approval_roots = roots_of_successor(revoked, last.manifest, keeps_table);
   if (!keeps_table)
     return {.dropped = std::move(revoked.dropped), .approval_roots = revoked.approval_roots};
@@ -175,9 +183,8 @@ DroppedTopics StateDigester::dropped_after(const Stamp& earlier, const Topics& k
       std::ranges::count_if(settings_.approved_topics.terms(), [this](const auto& term) {
         return term.covers(chosen_under_) && dropped_rank_in(roots_, term.policy.topic);
       });
-  while (!dropped.empty() && dropped.size() + kept.size() + approved + ranks > kMaxStateTopics) {
-    dropped.erase(std::ranges::min_element(dropped, {}, &DroppedTopics::value_type::second));
-  }
+  while (!dropped.empty() && dropped.size() + kept.size() + approved + ranks > kMaxStateTopics)
+    forget_first(dropped);
   return dropped;
 }
 
@@ -207,11 +214,7 @@ std::optional<Refusal> StateDigester::admit(const StoredMessage& message, Index 
   }
   draft_->put({index, seq, message}, false);
   if (message.key == kTermKey) note_claim(message);
-  if (is_approval_key(message.key) && !message.change.is_deletion) {
-    const ManifestVersion since = ApprovalMessage::decode(message)->record.tree;
-    roots_[approval_tree_id(message.topic, since)] =
-        draft_->approvals().tree(message.topic, since).root();
-  }
+  if (is_approval_key(message.key) && !message.change.is_deletion) note_approval(message);
   return std::nullopt;
 }
 
@@ -273,6 +276,7 @@ std::optional<Refusal> StateDigester::check_room_in_stamp(std::string_view topic
   if (const auto* term = settings_.approved_topics.find(topic, settings_.manifest)) {
     stamp.approval_roots.try_emplace(
         approval_tree_id(topic, tree_since(*term, controller_, settings_.manifest)));
+    if (term->is_at_fourth_level()) set_rank_marks(stamp.approval_roots, *term, {.of_tree = 1});
   }
   TermClaims claims = claims_;
   if (const auto slot = claim_slot(topic)) claims.resize(std::max(claims.size(), *slot + 1));
@@ -333,7 +337,11 @@ Bytes StateDigester::stamp() const {
     return encode_stamp(stamp, claims_);
   }
   if (draft_->topics().empty() && dropped_.empty() && claims_.empty() && roots_.empty()) return {};
-  return encode_stamp({draft_->topics(), draft_->fingerprint(), dropped_, {}, roots_}, claims_);
+  Stamp stamp{draft_->topics(), draft_->fingerprint(), dropped_, {}, roots_};
+  // dropped_after() has left room for the roots, but beside very long names not for the rank marks.
+  while (!roots_.empty() && !stamp.dropped.empty() && !fits_in_entry(stamp, claims_))
+    forget_first(stamp.dropped);
+  return encode_stamp(stamp, claims_);
 }
 
 }  // namespace toruscast::state

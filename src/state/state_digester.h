@@ -15,11 +15,12 @@ namespace toruscast::state {
 // vouch for rows that were never sent, or for a table that nobody has. But if the operator has
 // named a last good seq, it takes the table over, even if that seq has not held. The attacker's
 // rows are then in it, but every node withholds them: revocation.h. Only a stamp that the sentinels
-// have found to be false leaves it nothing to take over.
+// have found to be false leaves it no keys in force to take over.
 //
 // A tree of approvals needs no good seq, since every node has checked each change of it. It stops
 // replays, and vouches for what a takeover has inherited. So the successor also takes over each
-// topic that has one, unless its neighbours cannot give it that table.
+// topic that has one, unless its neighbours cannot give it that table. After a false stamp it asks
+// for the table that the fence names.
 //
 // A topic loses its keys when a version of the manifest takes it out of `state_topics` or `topics`,
 // even if the controller is down until a later version has put it back. One that was kept before
@@ -69,6 +70,7 @@ class StateDigester final : public Stamper {
                                                             std::string_view topic) const;
   ApprovalRoots roots_of_successor(const Stamp& revoked, ManifestVersion version,
                                    bool keeps_trees) const;
+  void note_approval(const StoredMessage& message);
   bool has_repeated_trees() const;
   bool lacks_approvals(std::string_view topic, const Slot& slot) const;
   tl::expected<std::vector<MessageView>, Refusal> approvals_for(

@@ -1,4 +1,5 @@
 // The part of the StateDigester that concerns topics which need approvals.
+#include "broadcast/rank_marks.h"
 #include "state/revocation.h"
 #include "state/state_digester.h"
 #include "wire/reserved_keys.h"
@@ -22,6 +23,7 @@ ApprovalRoots StateDigester::roots_under(ManifestVersion version, const Stamp& s
   for (const ApprovedTopics::Term& term : settings_.approved_topics.terms()) {
     const std::string& topic = term.policy.topic;
     if (!term.covers(version)) continue;
+    set_rank_marks(roots, term, rank_marks_in(stamp.approval_roots, term, version));
     if (const auto rank = dropped_rank_in(stamp.approval_roots, topic))
       raise_dropped_rank(roots, topic, *rank);
     const auto changes = controller_.topic_changes.find(topic);
@@ -47,6 +49,7 @@ ApprovalRoots StateDigester::roots_of_successor(const Stamp& revoked, ManifestVe
     const std::string& topic = term.policy.topic;
     const uint64_t id = approval_tree_id(topic, tree_since(term, controller_, version));
     if (!term.covers(version)) continue;
+    set_rank_marks(roots, term, rank_marks_in(revoked.approval_roots, term, version));
     const bool has_dropped = controller_.state_dropped_in(topic) > ManifestVersion() &&
                              is_revoked_stamp(controller_, controller_.state_dropped_in(topic));
     if (const auto rank = dropped_rank_in(revoked.approval_roots, topic))
@@ -55,6 +58,18 @@ ApprovalRoots StateDigester::roots_of_successor(const Stamp& revoked, ManifestVe
       raise_dropped_rank(roots, topic, kUnknownRank);
   }
   return roots;
+}
+
+// The draft has just taken the message.
+void StateDigester::note_approval(const StoredMessage& message) {
+  const auto [record, proof] = *ApprovalMessage::decode(message);
+  roots_[approval_tree_id(message.topic, record.tree)] =
+      draft_->approvals().tree(message.topic, record.tree).root();
+  const ApprovedTopics::Term* term = settings_.approved_topics.find(message.topic, chosen_under_);
+  if (!term || !term->is_at_fourth_level()) return;
+  RankMarks marks = rank_marks_in(roots_, *term, chosen_under_);
+  marks.note(record, proof == ApprovalProof(), controller_, chosen_under_);
+  set_rank_marks(roots_, *term, marks);
 }
 
 bool StateDigester::has_repeated_trees() const {
@@ -125,7 +140,7 @@ tl::expected<std::vector<MessageView>, Refusal> StateDigester::approvals_for(
   }
 
   ApprovalWriter writer(*term, controller_.source, *draft_, settings_, keeper_,
-                        by == PublishedBy::kTakeover);
+                        by == PublishedBy::kTakeover && request.approvals.empty());
   auto written = writer.write(changes, request.approvals);
   if (!written) return tl::unexpected(std::move(written.error()));
   written_ = *std::move(written);

@@ -114,6 +114,13 @@ void Table::apply(const Entry& entry, const OnChange& on_change, const OnValue& 
   follows_proof_ = follows_proof;
 }
 
+void Table::correct_stamp(Index entry, const Digest& fingerprint) {
+  correction_ = {entry, fingerprint};
+  if (at_ != entry) return;
+  stamp_.fingerprint = fingerprint;
+  follows_proof_ = false;
+}
+
 bool Table::has_stamp_like(ByteSpan stamp) const {
   return stamp.size() > sizeof(Digest) && same_bytes(stamp.subspan(sizeof(Digest)), stamp_tail_);
 }
@@ -131,6 +138,7 @@ bool Table::take_stamp(const Entry& entry, const OnChange& on_change) {
     stamp_tail_.assign(topics().empty() ? bytes.end() : bytes.begin() + sizeof(Digest),
                        bytes.end());
   }
+  if (entry.index() == correction_.first) stamp_.fingerprint = correction_.second;
   version_at_ = entry.header().manifest;
   manifest_ = stamp_.chosen_under(version_at_);
   return is_alike;
@@ -156,7 +164,8 @@ void Table::put(const Value& value, bool logged, const OnChange& on_change,
     const auto row = rows_.find(slot);
     if (row != rows_.end() && row->second.seq > value.seq) return;
     if (row != rows_.end()) erase(row, on_change);
-    tombstones_.add({slot, std::move(topic), std::string(message.key), value.index, value.seq},
+    tombstones_.add({slot, std::move(topic), std::string(message.key), value.index, value.seq,
+                     message.change.after},
                     std::max(max_keys_, kDefaultStateKeys));
   } else if (!was_deleted_since(slot, value.index)) {
     Bytes encoded = encode_value(value);
@@ -166,6 +175,7 @@ void Table::put(const Value& value, bool logged, const OnChange& on_change,
                                .seq = value.seq,
                                .hash = sha256(encoded),
                                .logged = logged,
+                               .followers = message.change.after,
                                .key = cached(message.key)},
                               on_change);
     if (is_taken && on_value) on_value(slot, value.seq, std::move(encoded));
@@ -182,7 +192,11 @@ Digest Table::approval_root(std::string_view topic, ManifestVersion since) const
   return version_at_ < since ? Digest() : stamp_.approval_root(approval_tree_id(topic, since));
 }
 
-void Table::note_key(const Slot& slot, std::string_view key) { rows_.at(slot).key = cached(key); }
+void Table::note_value(const Slot& slot, const StoredMessage& message) {
+  rows_.at(slot).key = cached(message.key);
+  note_followers(slot, message.change.after);
+  note_approval(slot, IndexedApproval::of(message));
+}
 
 // Until it is proven after a gap, every row that it had may be of a key that was deleted meanwhile.
 // Those must not take the room of the keys that have come since.
@@ -224,6 +238,7 @@ bool Table::put(const Slot& slot, Row row, const OnChange& on_change) {
   } else if (before && before->is_same_message(row) && row.logged && !before->logged) {
     if (on_change) on_change(slot, before, &row);
     before->logged = true;
+    before->followers = row.followers;
   }
   return false;
 }

@@ -24,6 +24,7 @@ struct Row {
   bool logged = false;  // this node's log has the message. No part of the fingerprint
   // Only among the rows that a neighbour's answer yields: the table is to lose this row.
   bool is_removal = false;
+  uint8_t followers = 0;             // Change::after, if the node has seen the value
   std::optional<std::string> key{};  // if it is short, and the node has seen the value
 
   bool is_same_message(const Row& other) const {
@@ -66,8 +67,10 @@ class Table {
   bool put(const Slot& slot, Row row, const OnChange& on_change = {});
   void put(const Value& value, bool logged, const OnChange& on_change = {},
            const OnValue& on_value = {});
-  void note_key(const Slot& slot, std::string_view key);
   // For the value of the row in that slot, if it has not come by put().
+  void note_value(const Slot& slot, const StoredMessage& message);
+  // The same, for a value that was read earlier.
+  void note_followers(const Slot& slot, uint8_t followers) { rows_.at(slot).followers = followers; }
   void note_approval(const Slot& slot, IndexedApproval approval) {
     approvals_.add(slot, rows_.at(slot).topic, std::move(approval));
   }
@@ -78,6 +81,8 @@ class Table {
   bool was_deleted_since(const Slot& slot, Index index) const {
     return index <= proven_at_ && !rows_.contains(slot);
   }
+  // If that entry is the newest, now or later, this counts in place of its stamp's fingerprint.
+  void correct_stamp(Index entry, const Digest& fingerprint);
   void note_unreadable(const Slot& slot, const OnChange& on_change);
   // Drops the rows of other topics and times. Its cost does not depend on the rows that stay.
   void keep_only(Topics topics, const OnChange& on_change = {});
@@ -101,6 +106,7 @@ class Table {
   ApprovalIndex& approvals() { return approvals_; }
   // The root of that tree in the newest stamp. Zeros if the tree is empty.
   Digest approval_root(std::string_view topic, ManifestVersion since) const;
+  const ApprovalRoots& approval_roots() const { return stamp_.approval_roots; }
   std::optional<uint64_t> dropped_rank(std::string_view topic) const {
     return dropped_rank_in(stamp_.approval_roots, topic);
   }
@@ -154,6 +160,7 @@ class Table {
   ManifestVersion version_at_;  // that of the newest entry
   mutable bool follows_proof_ = false;
   Stamp stamp_;
+  std::pair<Index, Digest> correction_;
   Bytes stamp_tail_;  // What follows the fingerprint in its encoding. Empty if that is not known.
   ApprovalIndex approvals_;
   Rows rows_;

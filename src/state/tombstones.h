@@ -18,6 +18,7 @@ struct Tombstone {
   std::string key;
   Index index;
   Seq seq;
+  uint8_t followers = 0;  // Change::after
 };
 
 class Tombstones {

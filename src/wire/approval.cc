@@ -1,6 +1,5 @@
 #include "wire/approval.h"
 
-#include "wire/codec.h"
 #include "wire/key_text.h"
 #include "wire/schemes.h"
 
@@ -10,9 +9,11 @@ namespace {
 constexpr std::string_view kApprovalLabel = "toruscast-approval";
 
 Bytes approved_statement(const ClusterId& cluster, const Digest& subject, const Digest& content,
-                         uint64_t unix_us) {
+                         uint64_t unix_us, const OtherChanges& others) {
+  const std::string_view label = others.empty() ? "toruscast approval 1" : "toruscast approval 2";
   Bytes bytes;
-  Writer{bytes}(std::string_view("toruscast approval 1"), cluster, subject, content, unix_us);
+  Writer{bytes}(label, cluster, subject, content, unix_us);
+  if (!others.empty()) Writer{bytes}(others);
   return bytes;
 }
 
@@ -47,11 +48,18 @@ Digest approval_subject(std::string_view topic, std::string_view key) {
   return sha256(bytes);
 }
 
+SubjectPrefix prefix_of(const Digest& subject) {
+  SubjectPrefix prefix;
+  std::copy_n(subject.begin(), prefix.size(), prefix.begin());
+  return prefix;
+}
+
 bool ApproverSignature::is_good_for(const ClusterId& cluster, const Digest& subject,
-                                    const Digest& content) const {
+                                    const Digest& content, const OtherChanges& others) const {
   const auto verifier = kEd25519.verifier(approver);
   return verifier &&
-         verifier->verify(approved_statement(cluster, subject, content, signed_unix_us), signature);
+         verifier->verify(approved_statement(cluster, subject, content, signed_unix_us, others),
+                          signature);
 }
 
 bool meets(const ApprovalPolicy& policy, std::span<const ApproverSignature> signatures) {
@@ -62,11 +70,34 @@ bool meets(const ApprovalPolicy& policy, std::span<const ApproverSignature> sign
   return signers >= policy.needed && signers == signatures.size();
 }
 
-void Approval::sign(const NodeKeyBytes& secret, uint64_t unix_us) {
+void Approval::sign(const NodeKeyBytes& secret, uint64_t unix_us,
+                    const OtherChanges& other_changes) {
   signature = {node_public_key(secret), unix_us};
-  const Bytes statement =
-      approved_statement(cluster_id(cluster), approval_subject(topic, key), content, unix_us);
+  others = {static_cast<uint8_t>(other_changes.size())};
+  const Bytes statement = approved_statement(cluster_id(cluster), approval_subject(topic, key),
+                                             content, unix_us, other_changes);
   std::ranges::copy(kEd25519.signer(secret)->sign(statement), signature.signature.begin());
+}
+
+void sign_together(std::span<Approval> changes, const NodeKeyBytes& secret, uint64_t unix_us) {
+  INVARIANT(changes.size() <= kMaxApprovedChanges);
+  for (Approval& each : changes) {
+    each.signature = {node_public_key(secret), unix_us};
+    each.others = {static_cast<uint8_t>(changes.size() - 1)};
+  }
+  for (Approval& each : changes) each.sign(secret, unix_us, others_of(each, changes));
+}
+
+OtherChanges others_of(const Approval& approval, std::span<const Approval> all) {
+  OtherChanges others;
+  if (!approval.others.is_set()) return others;
+  for (const Approval& each : all) {
+    if (each.signature.is_made_with(approval.signature) && each.key != approval.key)
+      others.push_back(prefix_of(approval_subject(each.topic, each.key)));
+  }
+  std::ranges::sort(others);
+  others.erase(std::ranges::unique(others).begin(), others.end());
+  return others;
 }
 
 std::string approval_to_text(const Approval& approval) {

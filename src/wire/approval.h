@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "wire/codec.h"
 #include "wire/entry.h"
 #include "wire/node_key.h"
 
@@ -12,6 +13,8 @@ namespace toruscast {
 constexpr size_t kMaxApprovers = 32;
 // So many signatures fit into an entry beside the largest message.
 constexpr size_t kMaxApprovalsNeeded = 6;
+// So many changes fit into an entry beside their approvals.
+constexpr size_t kMaxApprovedChanges = 32;
 
 // What the manifest asks of one topic's values.
 struct ApprovalPolicy {
@@ -36,13 +39,24 @@ bool is_for_all_and_for_good(const auto& message) {
 // The digest of a topic and a key. It is the key's slot in a table.
 Digest approval_subject(std::string_view topic, std::string_view key);
 
+// The first bytes of the subjects of the other keys that a transaction changes, in rising order. It
+// is empty for a change that has been approved by itself.
+using SubjectPrefix = std::array<uint8_t, 8>;
+using OtherChanges = std::vector<SubjectPrefix>;
+SubjectPrefix prefix_of(const Digest& subject);
+
 struct ApproverSignature {
   NodeKeyBytes approver{};
   // By the approver's own clock. It puts a key's values in order, and no node's clock judges it.
   uint64_t signed_unix_us = 0;
   std::array<uint8_t, 64> signature{};
 
-  bool is_good_for(const ClusterId& cluster, const Digest& subject, const Digest& content) const;
+  bool is_good_for(const ClusterId& cluster, const Digest& subject, const Digest& content,
+                   const OtherChanges& others = {}) const;
+  // Whether one approver has made both at once, and so for one transaction.
+  bool is_made_with(const ApproverSignature& other) const {
+    return approver == other.approver && signed_unix_us == other.signed_unix_us;
+  }
   bool operator==(const ApproverSignature&) const = default;
   auto fields() { return std::tie(approver, signed_unix_us, signature); }
 };
@@ -58,11 +72,18 @@ struct Approval {
   std::string key;
   Digest content{};
   ApproverSignature signature;
+  // The number of the transaction's other changes, whose approvals were made with this one.
+  Extension<1, uint8_t> others{};
 
-  void sign(const NodeKeyBytes& secret, uint64_t unix_us);
+  void sign(const NodeKeyBytes& secret, uint64_t unix_us, const OtherChanges& other_changes = {});
   bool operator==(const Approval&) const = default;
-  auto fields() { return std::tie(cluster, topic, key, content, signature); }
+  auto fields() { return std::tie(cluster, topic, key, content, signature, others); }
 };
+
+// Signs them as one transaction, so that none of them counts without the rest.
+void sign_together(std::span<Approval> changes, const NodeKeyBytes& secret, uint64_t unix_us);
+// What the approval's signature names, as far as the approvals in `all` show.
+OtherChanges others_of(const Approval& approval, std::span<const Approval> all);
 
 // One line, without its end.
 std::string approval_to_text(const Approval& approval);

@@ -45,16 +45,28 @@ uint64_t ApprovalRecord::rank() const {
   return std::ranges::min(signatures, {}, &ApproverSignature::signed_unix_us).signed_unix_us;
 }
 
+bool ApprovalRecord::is_completed_by(const ApprovalRecord& other) const {
+  return other.rank() >= rank() ||
+         std::ranges::find_first_of(signatures, other.signatures,
+                                    &ApproverSignature::is_made_with) != signatures.end();
+}
+
 ApprovalLeaf ApprovalRecord::leaf() const {
   Bytes bytes;
-  Writer{bytes}(*this);
+  Writer{bytes}(*this, others);
   return {subject, rank(), sha256(bytes)};
 }
 
 bool ApprovalRecord::has_good_signatures(const ClusterId& cluster, const Digest& of_subject) const {
-  return std::ranges::all_of(signatures, [&](const ApproverSignature& each) {
-    return each.is_good_for(cluster, of_subject, content);
-  });
+  bool is_named = !others.is_set();
+  for (const ApproverSignature& each : signatures) {
+    if (others.is_set() && each.is_good_for(cluster, of_subject, content, others.value)) {
+      is_named = true;
+    } else if (!each.is_good_for(cluster, of_subject, content)) {
+      return false;
+    }
+  }
+  return is_named;
 }
 
 Digest ApprovalProof::root(const Digest& subject) const {
@@ -74,7 +86,7 @@ std::optional<Digest> ApprovalProof::root_with(const ApprovalLeaf& leaf) const {
 
 Bytes ApprovalMessage::encode() const {
   Bytes bytes;
-  Writer{bytes}(record, proof);
+  Writer{bytes}(record, proof, record.others);
   return bytes;
 }
 
@@ -84,20 +96,31 @@ std::optional<ApprovalMessage> ApprovalMessage::decode(const StoredMessage& mess
   const ApprovalRecord& record = decoded.record;
   Bytes scratch;
   Reader in(decompress(message.data, scratch));
-  in(decoded.record, decoded.proof);
-  const bool is_sound = in.done() && users_key(message.key) == as_text(record.subject) &&
-                        (!record.is_unsigned() || record.is_inherited) &&
-                        record.signatures.size() <= kMaxApprovalsNeeded &&
-                        decoded.proof.siblings.size() <= kSubjectBits &&
-                        (record.content == kDeletedContent
-                             ? approval_subject(message.topic, record.deleted_key) == record.subject
-                             : record.deleted_key.empty());
+  in(decoded.record, decoded.proof, decoded.record.others);
+  const bool is_sound =
+      in.done() && users_key(message.key) == as_text(record.subject) &&
+      (!record.is_unsigned() || (record.is_inherited && !record.others.is_set())) &&
+      record.others.value.size() < kMaxApprovedChanges &&
+      record.signatures.size() <= kMaxApprovalsNeeded &&
+      decoded.proof.siblings.size() <= kSubjectBits &&
+      (record.content == kDeletedContent
+           ? approval_subject(message.topic, record.deleted_key) == record.subject
+           : record.deleted_key.empty());
   return is_sound ? std::optional(std::move(decoded)) : std::nullopt;
 }
 
 ApprovalRecordPtr ApprovalTree::find(const Digest& subject) const {
   const auto found = records_.find(subject);
   return found == records_.end() ? nullptr : found->second;
+}
+
+// The rank of an inherited record may be forged.
+bool ApprovalTree::completes(const ApprovalRecord& record, const SubjectPrefix& other) const {
+  Digest first{};
+  std::ranges::copy(other, first.begin());
+  const auto found = records_.lower_bound(first);
+  return found != records_.end() && prefix_of(found->first) == other &&
+         !found->second->is_inherited && record.is_completed_by(*found->second);
 }
 
 // Only subtrees of two leaves or more have their digests kept.

@@ -30,12 +30,17 @@ struct ApprovalRecord {
   // only while the controller that it came from has it too.
   bool is_inherited = false;
   std::vector<ApproverSignature> signatures;
+  // From level 4 on. At least one of the signatures names these, and the rest name none. It is no
+  // part of fields(), and comes last in the leaf's digest and in an ApprovalMessage.
+  Extension<1, OtherChanges> others{};
 
   // The time of its oldest signature, which no single approver can raise.
   uint64_t rank() const;
   // With this a takeover copies or removes a row whose key was never approved in its tree. It
   // counts for no reader, so the value is withheld as its original was.
   bool is_unsigned() const { return signatures.empty(); }
+  // Whether the record of one of those other keys is of this transaction, or of a later change.
+  bool is_completed_by(const ApprovalRecord& other) const;
   ApprovalLeaf leaf() const;
   bool has_good_signatures(const ClusterId& cluster, const Digest& of_subject) const;
   bool operator==(const ApprovalRecord&) const = default;
@@ -52,6 +57,7 @@ struct ApprovalProof {
   Digest root(const Digest& subject) const;
   // The root of that tree once it has this leaf. Nothing if it is no path towards that leaf.
   std::optional<Digest> root_with(const ApprovalLeaf& leaf) const;
+  bool operator==(const ApprovalProof&) const = default;
   auto fields() { return std::tie(siblings, end); }
 };
 
@@ -73,6 +79,8 @@ class ApprovalTree {
 
   const Records& records() const { return records_; }
   ApprovalRecordPtr find(const Digest& subject) const;  // null if it has none
+  // Whether it has a record with that prefix which completes `record`.
+  bool completes(const ApprovalRecord& record, const SubjectPrefix& other) const;
   // A null record takes the subject out.
   void set(const Digest& subject, ApprovalRecordPtr record);
 

@@ -22,6 +22,11 @@ constexpr char kHandOverTag = '^';
 constexpr char kBarrierTag = '$';
 // It holds a controller's standby::TermRecord, and no client is ever given it.
 constexpr std::string_view kTermKey{"\0rollout\0@", 10};
+// These two announce a change before it is made. See standby/write_intent.h.
+constexpr std::string_view kIntentKey{"\0rollout\0?", 10};
+constexpr std::string_view kIntentValueKey{"\0rollout\0>", 10};
+// It holds a standby::VouchedKeys.
+constexpr std::string_view kVouchedKeysKey{"\0rollout\0=", 10};
 
 // A program that took such a key for one of its own would install a value that is still on trial.
 // So the daemon gives them only to a client that asks for them.
@@ -37,6 +42,9 @@ inline char tag_of(std::string_view key) {
 inline bool is_record_key(std::string_view key) { return tag_of(key) == kRecordTag; }
 inline bool is_approval_key(std::string_view key) { return tag_of(key) == kApprovalTag; }
 inline bool is_copy_approval_key(std::string_view key) { return tag_of(key) == kCopyApprovalTag; }
+inline bool is_intent_key(std::string_view key) {
+  return key == kIntentKey || key == kIntentValueKey;
+}
 inline bool is_copy_key(std::string_view key) {
   return tag_of(key) >= '0' && tag_of(key) < '0' + kCopyNumbers;
 }

@@ -7,11 +7,12 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
 from faults import begin_again, start, stop, wipe
-from harness import BIN, PATIENCE_S, ClusterTest, json_lines, known_issue, message_line, run, succeed, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, json_lines, message_line, run, succeed, wait_until
 from manifests import change_manifest, controller_setting, edit_inventory, setting
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "python"))
@@ -140,11 +141,16 @@ class Commands(ApprovalTest):
         del wanted["k1"], wanted["k4"]
         self.assertEqual(self.read(), wanted)
 
-    @known_issue("half of the transaction is taken")
     def test_the_approvals_of_a_transaction_serve_for_no_part_of_it(self) -> None:
         change_manifest(self, self.policy())
         approvals = self.approve("--put", f"a={self.file_with(b'1')}", "--put", f"b={self.file_with(b'2')}")
         self.assertEqual(self.try_put("a", b"1", *approvals).returncode, 1, "half of the transaction is taken")
+        self.owner.command("txn", TOPIC, "--put", f"a={self.file_with(b'1')}", "--put", f"b={self.file_with(b'2')}",
+                           *approvals)
+        self.assertEqual(self.read(), {"a": b"1", "b": b"2"})
+        deletions = self.approve("--delete", "a", "--delete", "ab")
+        self.owner.command("delete", TOPIC, "--prefix", "a", *deletions)
+        self.assertEqual(self.read(), {"b": b"2"})
 
     def test_the_inventory_is_checked(self) -> None:
         for edits, cause in (([self.policy(needed=4)], "needed"), ([self.policy(topic="tabels")], "no controller"),
@@ -268,6 +274,32 @@ class Takeovers(ApprovalTest):
             wait_until(lambda node=node: node.try_command("take-over", TOPIC).returncode == 0, "it owns the topic")
             wait_until(lambda: self.reader.try_command("get", TOPIC, "table").stdout == b"acknowledged",
                        "the acknowledged value is in force")
+
+    def test_publishers_take_turns_and_a_takeover_loses_no_acknowledged_change_and_makes_no_refused_one(self) -> None:
+        change_manifest(self, self.policy())
+        values = [b"%d" % number for number in range(6)]
+        plans = {key: [(value, self.approve(key, value)) for value in values] for key in "xyz"}
+        possible = {key: [] for key in plans}
+
+        def publish_all(key: str) -> None:
+            with toruscast.Publisher(self.owner.socket) as publisher:
+                for value, options in plans[key]:
+                    try:
+                        publisher.publish(TOPIC, key, value, approvals=options[1::2])
+                        possible[key] = [value]
+                    except toruscast.Refused:
+                        return
+                    except toruscast.Error:
+                        return possible[key].append(value)
+
+        with ThreadPoolExecutor() as pool:
+            done = pool.map(publish_all, plans)
+            wait_until(lambda: all(possible.values()), "each has had its turn")
+            self.standby.command("take-over", TOPIC)
+            list(done)
+        for key, value in self.read().items():
+            self.assertIn(value, possible.pop(key), key)
+        self.assertEqual(possible, {})
 
     def test_a_value_from_before_that_has_filled_its_entry_does_not_hold_up_a_takeover(self) -> None:
         self.owner.publish(os.urandom(65536), topic=TOPIC, key="k" * 1024)

@@ -49,7 +49,7 @@ class Limits(ApprovalTest):
         self.assertEqual(self.read(), {"new": b"v2"})
 
     def test_a_controller_that_has_handed_topics_on_refuses_what_its_stamp_has_no_room_for(self) -> None:
-        old, new = ([f"{age}-{number}-".ljust(40, "x") for number in range(6)] for age in ("old", "new"))
+        old, new = ([f"{age}-{number}-".ljust(20, "x") for number in range(6)] for age in ("old", "new"))
 
         def require(topics: list):
             return setting(approval=[{"topic": each, "approvers": [self.keys["a"]], "needed": 1} for each in topics])

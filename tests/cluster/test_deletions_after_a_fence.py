@@ -5,7 +5,7 @@ import signal
 import unittest
 
 from faults import configure, wait_status, wipe
-from harness import PATIENCE_S, json_lines, known_issue, succeed, wait_until
+from harness import PATIENCE_S, json_lines, succeed, wait_until
 from rekeying import KeysTest
 from scripted_client import toruscast
 from test_site import INVENTORY
@@ -107,17 +107,16 @@ class RevokedOwnerWithALaterGoodSeq(RevokedOwnerTest):
         self.start_apply()
         self.wait_applied(removed="1", first="1", last="1")
 
-    @known_issue("keeps a deleted value")
     def test_one_that_has_not_is_told_of_the_successors_deletion(self):
         self.delete_and_forget()
         self.assert_deletion_is_handed_over("untouched")
 
-    def test_one_that_has_not_reports_its_doubt_until_they_are_deleted_again(self):
+    def test_one_that_has_not_reports_the_attackers_until_it_is_deleted_again(self):
         self.delete_and_forget()
         self.start_apply()
-        self.wait_applied(untouched="1", replaced="1", removed="1", last="1")
-        wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "failing", "it reports them")
-        self.revoked.command("delete", TOPIC, "untouched", "replaced", "removed")
+        self.wait_applied(removed="1", last="1")
+        wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "failing", "it reports it")
+        self.revoked.command("delete", TOPIC, "removed")
         self.wait_applied(last="1")
         wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "well", "it is well again")
 
@@ -204,32 +203,36 @@ class ValueAfterTheGoodSeq(FenceTest):
 
 
 class LeftOutKey(FenceTest):
-    INVENTORY = RevokedOwnerTest.INVENTORY + f'standby_topics = ["{TOPIC}"]\n'
+    INVENTORY = (RevokedOwnerTest.INVENTORY + f'standby_topics = ["{TOPIC}"]\n'
+                 f'[[controller]]\nhost = "cn8"\nstandby_topics = ["{TOPIC}"]\n')
 
     def setUp(self):
         super().setUp()
-        good = [self.put(self.revoked, key) for key in ("untouched", "replaced")][-1]
+        good = [self.put(self.revoked, key) for key in ("untouched", "replaced", "left")][-1]
         apply = self.start_apply()
-        self.wait_applied(untouched="1", replaced="1")
+        self.wait_applied(untouched="1", replaced="1", left="1")
         self.end(apply)
         self.put(self.revoked, "replaced")
+        self.put(self.revoked, "left")
         self.revoke(good)
         self.other.command("take-over", TOPIC)
         self.other.command("delete", TOPIC, "replaced")
         self.put(self.other, "last")
         self.forget_up_to(self.put(self.revoked, "", topic="launch"))
 
-    @known_issue("keeps a deleted value")
-    def test_apply_is_told_of_the_new_owners_deletion(self):
-        self.assert_deletion_is_handed_over("replaced")
-
-    def test_apply_reports_its_doubt_once_the_node_may_have_forgotten_the_new_owners_deletion(self):
+    def test_apply_is_told_of_the_new_owners_deletion_and_reports_its_doubt_of_the_other_key(self):
         self.start_apply()
-        self.wait_applied(untouched="1", replaced="1", last="1")
+        self.wait_applied(untouched="1", left="1", last="1")
         wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "failing", "it reports the key")
-        self.other.command("delete", TOPIC, "replaced")
+        self.other.command("delete", TOPIC, "left")
         self.wait_applied(untouched="1", last="1")
         wait_status(self.reader, lambda status: status["appliers"][0]["state"] == "well", "it is well again")
+
+    def test_so_it_is_after_a_takeover_by_a_controller_that_has_forgotten_the_deletion(self):
+        self.reader.wait_ready()
+        self.reader.command("take-over", TOPIC)
+        self.start_apply()
+        self.wait_applied(untouched="1", left="1", last="1")
 
 
 class RevokedStandby(FenceTest):

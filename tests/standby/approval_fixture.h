@@ -1,6 +1,7 @@
 // A shared topic that needs two of three approvers, and a thief who has one of its controllers.
 #pragma once
 
+#include "broadcast/rank_marks.h"
 #include "state/approval_writer.h"
 #include "tests/standby/standby_fixture.h"
 #include "wire/reserved_keys.h"
@@ -13,6 +14,7 @@ class ThiefStamper final : public Stamper {
  public:
   ThiefStamper(Replica& replica, Source source)
       : table(replica.keeper().table(source)),
+        settings_(replica.settings()),
         last_(replica.log().newest(source)),
         base_(state::decode_stamp(last_->stamp())) {}
 
@@ -21,6 +23,15 @@ class ThiefStamper final : public Stamper {
   std::optional<Refusal> check(std::string_view, const Transaction&) const override { return {}; }
   std::optional<Refusal> admit(const StoredMessage& message, Index index, Seq seq) override {
     table.put({index, seq, message}, false);
+    const auto approval =
+        is_approval_key(message.key) ? ApprovalMessage::decode(message) : std::nullopt;
+    const auto* term = settings_.approved_topics.find(kShared, settings_.manifest);
+    if (approval && term) {
+      RankMarks marks = rank_marks_in(base_.approval_roots, *term, settings_.manifest);
+      marks.note(approval->record, approval->proof == ApprovalProof(),
+                 *settings_.controller(last_->source()), settings_.manifest);
+      set_rank_marks(base_.approval_roots, *term, marks);
+    }
     return std::nullopt;
   }
   tl::expected<std::vector<MessageView>, Refusal> prepare(const MessageView&,
@@ -51,8 +62,9 @@ class ThiefStamper final : public Stamper {
  private:
   const ApprovalTree& tree() const { return table.approvals().tree(kShared, since); }
 
+  const Settings& settings_;
   const EntryPtr last_;
-  const state::Stamp base_;
+  state::Stamp base_;
   state::WrittenApproval written_;
 };
 
@@ -83,11 +95,16 @@ class Approvals : public StandbyWithShortLogs {
     return all;
   }
 
+  static std::string text_of(const Signed& approvals) {
+    std::string text;
+    for (const Approval& each : approvals) text += approval_to_text(each);
+    return text;
+  }
+
   // The reason if the controller refuses it, and otherwise empty.
   std::string send(Source source, const std::string& key, const Value& value,
                    const Signed& approvals = {}, uint64_t expires_unix_ms = 0) {
-    std::string text;
-    for (const Approval& each : approvals) text += approval_to_text(each);
+    const std::string text = text_of(approvals);
     const Bytes deletion = Transaction{{{true, key}}}.encode();
     MessageView message{.topic = kShared, .transaction = deletion};
     if (value) message = {kShared, key, "", expires_unix_ms, as_bytes(*value)};
@@ -166,7 +183,10 @@ class Approvals : public StandbyWithShortLogs {
     const Approval& first = approvals.front();
     ApprovalRecord record{thief_->since, state::slot_of(kShared, first.key), first.content};
     if (first.content == kDeletedContent) record.deleted_key = first.key;
-    for (const Approval& each : approvals) record.signatures.push_back(each.signature);
+    for (const Approval& each : approvals) {
+      if (each.key == first.key) record.signatures.push_back(each.signature);
+    }
+    record.others = {others_of(first, approvals)};
     return record;
   }
   void reimage(NodeId node) {

@@ -1,6 +1,4 @@
 // A thief tries to install, replay or delete a table on a topic that needs approvals.
-#include <gtest/gtest-spi.h>
-
 #include "tests/standby/approval_fixture.h"
 
 namespace toruscast::lab {
@@ -280,7 +278,6 @@ TEST_F(Approvals, AFalseStampHoldsASuccessorUpOnlyForAWhile) {
   EXPECT_EQ(get("key"), "new");
 }
 
-// Known issue 151.
 TEST_F(Approvals, InheritedValuesOutlastAFormerOwnersFalseStamp) {
   put(a, "key", "good");
   require({4, 5, 6});
@@ -291,8 +288,10 @@ TEST_F(Approvals, InheritedValuesOutlastAFormerOwnersFalseStamp) {
   revoke(a);
   start_successor(a);
   world.run_for(20s);
-  const std::string answer = get("key");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "good"), "needs approvals");
+  EXPECT_EQ(get("key"), "good");
+  trim(at(b).owners().owner(kShared)->index);
+  reimage(kReader);
+  EXPECT_EQ(get("key"), "good");
 }
 
 TEST_F(Approvals, TheKeysOfFormerApproversAreNotEnoughToPassForATakeover) {
@@ -486,15 +485,13 @@ TEST_F(TwoKeepers, TheRanksOfOneThatHasLeftOutlastItsRevocation) {
   EXPECT_EQ(get("key"), "third");
 }
 
-// These two are known issues: see journal/bugs/lost-ranks-let-an-older-value-back.md.
 TEST_F(TwoKeepers, OneThatHasLeftCannotDenyItsRanks) {
   put(b, "key", "second");
   take_topic_from(b);
   seal(b);
   steal(b, 0).falsify = [](state::Stamp& stamp) { stamp.approval_roots.clear(); };
   seal(b);
-  const std::string answer = get("key");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer, "first"), "first");
+  EXPECT_THAT(get("key"), StartsWith("refused"));
 }
 
 TEST_F(TwoKeepers, AReplayIsRefusedAfterAFalseStamp) {
@@ -504,8 +501,24 @@ TEST_F(TwoKeepers, AReplayIsRefusedAfterAFalseStamp) {
   revoke_and_replace(b);
   ASSERT_THAT(get("key"), StartsWith("refused"));
   send(a, "key", "first", first);
-  const std::string answer = get("key");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer, "first"), "first");
+  EXPECT_THAT(get("key"), StartsWith("refused"));
+}
+
+TEST_F(TwoKeepers, AReplayIsWithheldAlsoIfTheFenceDoesNotSaveTheTree) {
+  put(b, "key", "second");
+  steal(b, 0).falsify = [](state::Stamp& stamp) { stamp.fingerprint = {}; };
+  seal(b);
+  forget_false_stamp_of(b);
+  revoke_and_replace(b);
+  EXPECT_THAT(send(a, "key", "first", first), HasSubstr("approved again"));
+  EXPECT_THAT(send(b, "key", "first", first), HasSubstr("approved again"));
+  put(b, "another", "begins a new tree");
+  put(a, "other", "writes the barrier");
+  ThiefStamper& thief = steal(a, 0);
+  thief.record = record_of(first);
+  send(a, "key", "first");
+  EXPECT_THAT(get("key"), HasSubstr("approved again"));
+  EXPECT_EQ(get("other"), "writes the barrier");
 }
 
 TEST_F(Approvals, ARevokedOwnersRanksCountWhileANodeFetchesThemAndOnceTheyAreLost) {
@@ -514,6 +527,7 @@ TEST_F(Approvals, ARevokedOwnersRanksCountWhileANodeFetchesThemAndOnceTheyAreLos
   const Signed newest = put(b, "key", "new");
   steal(b).falsify = [](state::Stamp& stamp) { stamp.fingerprint = {}; };
   trim_the_claim();
+  forget_false_stamp_of(b);
   revoke(b);
   ASSERT_EQ(world.take_over(a, /*accepts_risk=*/true), "");
   world.kill(kReader);
@@ -523,7 +537,7 @@ TEST_F(Approvals, ARevokedOwnersRanksCountWhileANodeFetchesThemAndOnceTheyAreLos
     return world.machine(kReader).replica().owners().has_group(kShared) && get("key") == "old";
   };
   EXPECT_FALSE(world.run_until(gives_old, 20s));
-  EXPECT_THAT(get("key"), HasSubstr("Publish the key again"));
+  EXPECT_THAT(get("key"), HasSubstr("approved again"));
   ASSERT_EQ(send(a, "key", "new", newest), "");
   EXPECT_EQ(get("key"), "new");
 }

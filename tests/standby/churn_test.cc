@@ -99,28 +99,44 @@ class ApprovedChurn : public Approvals, public testing::WithParamInterface<uint6
       world.run_for(random.spread(500us, 8ms));
     }
   }
+  struct Write {
+    std::string name;
+    Value value;
+    std::string approvals;
+    std::optional<size_t> change{};  // once it may take effect
+  };
+
+  // Like a session, it asks again for a write that is held.
   void write(Source source) {
-    if (at(source).standby()->check_publish({.topic = kShared})) return;
-    const std::string name = fmt::format("key-{}", random.below(keys_in_use));
-    const Value value = random.one_in(5) ? Value() : std::to_string(++writes);
-    const bool is_approved = !random.one_in(4);
-    std::string text;
-    for (const Approval& each : is_approved ? approve(name, value) : Signed())
-      text += approval_to_text(each);
+    standby::StandbyService& service = *at(source).standby();
+    if (!service.takeover(kShared) || service.check_publish({.topic = kShared}))
+      return void(held.erase(source));
+    if (!held.contains(source)) {
+      const std::string name = fmt::format("key-{}", random.below(keys_in_use));
+      const Value value = random.one_in(5) ? Value() : std::to_string(++writes);
+      held[source] = {name, value, random.one_in(4) ? "" : text_of(approve(name, value))};
+    }
+    auto& [name, value, text, change] = held[source];
+    const bool is_approved = !text.empty();
     const Bytes deletion = Transaction{{{true, name}}}.encode();
     MessageView message{.topic = kShared, .transaction = deletion};
     if (value) message = {.topic = kShared, .key = name, .data = as_bytes(*value)};
     message.approvals = as_bytes(text);
     Key& key = keys[name];
-    const auto refusal = world.send(source, message, [&key, change = key.changes.size()] {
-      key.acknowledged = std::max(key.acknowledged, change);
-    });
+    const size_t place = change.value_or(key.changes.size());
+    const auto refusal = world.send(
+        source, message, [&key, place] { key.acknowledged = std::max(key.acknowledged, place); });
+    if (!change && (!refusal || service.has_announced(message))) {
+      change = place;
+      key.changes.push_back(value.value_or("absent"));
+    }
     if (refusal) {
       EXPECT_FALSE(is_approved && refusal->kind == Refusal::kInvalid) << refusal->reason;
     } else {
       EXPECT_TRUE(is_approved) << name;
-      key.changes.push_back(value.value_or("absent"));
     }
+    if (!refusal || !world.announces_changes || refusal->kind == Refusal::kInvalid)
+      held.erase(source);
   }
 
   void delay_links(Source source, Duration incoming, Duration outgoing) {
@@ -152,15 +168,17 @@ class ApprovedChurn : public Approvals, public testing::WithParamInterface<uint6
     write(owner());
     world.clock().at(world.clock().now() + 500us, [=, this] { write_until(ends); });
   }
+  void churn();
   Source owner() { return at(a).owners().ownership(kShared)->newest.source; }
 
   Random random{GetParam()};
   std::map<std::string, Key> keys;
+  std::map<Source, Write> held;
   size_t keys_in_use = 4;
   size_t writes = 0;
 };
 
-TEST_P(ApprovedChurn, EveryAcknowledgedChangeStaysInForce) {
+void ApprovedChurn::churn() {
   // There is just room for each key, its approvals and the term record.
   ASSERT_TRUE(
       world.change([](Manifest& manifest) { manifest.site.max_state_keys = 2 * kKeys + 1; }));
@@ -193,6 +211,13 @@ TEST_P(ApprovedChurn, EveryAcknowledgedChangeStaysInForce) {
   }
   EXPECT_TRUE(std::ranges::any_of(keys, [](auto& each) { return each.second.acknowledged > 0; }));
 }
+
+TEST_P(ApprovedChurn, EveryAcknowledgedChangeStaysInForce) {
+  world.announces_changes = false;
+  churn();
+}
+
+TEST_P(ApprovedChurn, SoDoesEveryOneThatWasAnnouncedFirst) { churn(); }
 
 uint64_t seeds() {
   const char* const wanted = std::getenv("TORUSCAST_TAKEOVER_SEEDS");

@@ -81,15 +81,7 @@ TEST_F(FalseStamp, TheSuccessorSendsOrdersAndBeginsEmptyOnceTheGoodSeqIsWithdraw
   const Seq good = at(a).keeper().table(a).last_seq();
   sign_false_stamp();
   world.run_for(1s);
-  // A sentinel that has lost its finding cannot tell that the stamp is false, so no fence records
-  // it.
-  for (const NodeId node : world.nodes()) {
-    if (node == world.host(a)) continue;
-    world.kill(node);
-    std::ignore = world.machine(node).disk().remove("false-stamps");
-    world.machine(node).start();
-  }
-  world.run_for(5s);
+  forget_false_stamp_of(a);
   revoke(a, good);
   ASSERT_EQ(state::good_state_until(*at(b).settings().controller(a)), Seq());
   ASSERT_EQ(state::named_good_seq(*at(b).settings().controller(a)), good);

@@ -1,6 +1,4 @@
 // Takeovers of a topic that needs approvals, while another controller still has writes under way.
-#include <gtest/gtest-spi.h>
-
 #include "tests/standby/approval_fixture.h"
 
 namespace toruscast::lab {
@@ -14,11 +12,10 @@ class HandingOver : public Approvals {
       world.network().set_extra_delay(node, *world.shape().port_to(node, neighbour), delay);
   }
   void admit(Source source, const std::string& key, const std::string& value) {
-    std::string text;
-    for (const Approval& each : approve(key, value)) text += approval_to_text(each);
+    const std::string text = text_of(approve(key, value));
     MessageView message{.topic = kShared, .key = key, .data = as_bytes(value)};
     message.approvals = as_bytes(text);
-    ASSERT_FALSE(world.send(source, message, {}));
+    ASSERT_TRUE(world.run_until([&] { return !world.send(source, message, {}); }, 5s));
   }
   Duration time_to_take_over(Source source) {
     const Time began_at = world.clock().now();
@@ -85,7 +82,7 @@ TEST_F(HandingOver, LaterTermsKnowWhichWritesCameTooLate) {
   put(a, "key", "acknowledged");
   const Seq copied = at(a).keeper().table(a).last_seq();
   world.set_cut_off(world.host(a), true);
-  admit(a, "new key", "late");
+  put(a, "new key", "late");
   ASSERT_EQ(world.take_over(b), "");
   world.mend();
   ASSERT_TRUE(world.becomes_ready());
@@ -102,19 +99,67 @@ TEST_F(HandingOver, LaterTermsKnowWhichWritesCameTooLate) {
   EXPECT_FALSE(owner.has_missed(a, later));
 }
 
-// A known issue: see journal/bugs/late-write-of-a-cut-off-owner.md. The write is admitted as if the
-// cut had come just after the owner had asked the sentinels.
-TEST_F(HandingOver, AValueOutlastsTheLateWriteOfAnOwnerThatWasCutOff) {
+// The owner is cut off that long after an approved change has reached it.
+class LateWrite : public HandingOver, public testing::WithParamInterface<int> {
+ protected:
+  void ask_and_cut_off() {
+    const std::string text = text_of(approve("key", "late"));
+    MessageView message{.topic = kShared, .key = "key", .data = as_bytes("late")};
+    message.approvals = as_bytes(text);
+    const Time cut_at = world.clock().now() + GetParam() * 1ms;
+    while (world.send(a, message, {}) && world.clock().now() < cut_at) world.run_for(1ms);
+    world.set_cut_off(world.host(a), true);
+    EXPECT_TRUE(at(a).standby()->has_announced(message) || has_row(a, kIntentKey));
+  }
+  void mend() {
+    world.mend();
+    ASSERT_TRUE(world.becomes_ready());
+    world.run_for(3s);
+  }
+};
+
+TEST_P(LateWrite, NeverChangesWhatTheNewOwnerServes) {
   put(a, "key", "acknowledged");
-  world.set_cut_off(world.host(a), true);
-  admit(a, "key", "late");
+  ask_and_cut_off();
   ASSERT_EQ(world.take_over(b), "");
-  world.mend();
-  ASSERT_TRUE(world.becomes_ready());
-  world.run_for(3s);
-  const std::string answer = get("key");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "acknowledged"), "refused");
+  world.run_for(500ms);
+  const std::string served = get("key");
+  EXPECT_THAT(served, testing::AnyOf("acknowledged", "late"));
+  mend();
+  EXPECT_EQ(get("key"), served);
+  for (const Source source : {a, c}) {
+    ASSERT_EQ(world.take_over(source), "");
+    world.run_for(1s);
+    EXPECT_EQ(get("key"), served);
+    EXPECT_FALSE(has_row(source, kIntentKey) || has_row(source, kIntentValueKey));
+  }
 }
+
+TEST_P(LateWrite, StaysInForceIfTheStandbyDiesBeforeItsTermBegins) {
+  put(a, "key", "acknowledged");
+  ask_and_cut_off();
+  world.ask(b);
+  ASSERT_TRUE(world.run_until([&] { return has_row(b, "key"); }, 10s));
+  world.kill(world.host(b));
+  world.set_cut_off(world.host(a), false);
+  world.run_for(5s);
+  ASSERT_EQ(world.take_over(a), "");
+  world.run_for(1s);
+  EXPECT_THAT(get("key"), testing::AnyOf("acknowledged", "late"));
+}
+
+TEST_P(LateWrite, HoldsUpNoLaterChangeIfNobodyTakesOver) {
+  put(a, "key", "acknowledged");
+  ask_and_cut_off();
+  mend();
+  EXPECT_THAT(get("key"), testing::AnyOf("acknowledged", "late"));
+  admit(a, "key", "next");
+  world.run_for(1s);
+  EXPECT_EQ(get("key"), "next");
+}
+
+// The last cuts it off just as it makes the change.
+INSTANTIATE_TEST_SUITE_P(Milliseconds, LateWrite, testing::Values(0, 2, 5, 1000));
 
 }  // namespace
 }  // namespace toruscast::lab

@@ -53,6 +53,16 @@ class Standby : public testing::Test {
     };
     ASSERT_TRUE(world.run_until(is_in_force, 30s));
   }
+  // The nodes can then no longer tell that its stamp is false, so no fence records that.
+  void forget_false_stamp_of(Source source) {
+    for (const NodeId node : world.nodes()) {
+      if (node == world.host(source)) continue;
+      world.kill(node);
+      std::ignore = world.machine(node).disk().remove("false-stamps");
+      world.machine(node).start();
+    }
+    world.run_for(5s);
+  }
   void start_successor(Source source) {
     world.kill(world.host(source));
     world.reimage_controller(source);

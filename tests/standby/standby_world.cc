@@ -89,7 +89,8 @@ std::optional<Refusal> StandbyWorld::send(Source source, const MessageView& mess
   Replica* replica = serving(host(source));
   if (!replica || !replica->standby()) return Refusal{Refusal::kNotReady, "it is down"};
   if (auto refusal = replica->standby()->check_publish(message, source)) return refusal;
-  const auto seq = replica->node().publish(message);
+  const auto seq = announces_changes ? replica->standby()->publish(message, clock().now())
+                                     : replica->node().publish(message);
   if (!seq) return seq.error();
   const publish::Pending pending = replica->publishes()->pending(*seq, kShared,
                                                                  /*wants_early_answer=*/false);

@@ -28,6 +28,8 @@ class StandbyWorld : public ChangingWorld {
   // Outside the audit. It returns once the value is acknowledged.
   [[nodiscard]] bool put(Source source, const std::string& key, const std::string& data);
 
+  // Otherwise send() makes an approved change at once, as at level 3.
+  bool announces_changes = true;
   // Outside the audit, and it does not wait for the answer.
   std::optional<Refusal> send(Source source, const MessageView& message,
                               std::function<void()> on_acknowledged);

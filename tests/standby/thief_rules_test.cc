@@ -52,6 +52,9 @@ class RandomThief : public Approvals, public testing::WithParamInterface<uint64_
     header = {a, header.index + 1, header.incarnation, header.next_seq()};
     header.manifest = last->header().manifest;
     if (cheats()) table.keep_only({{kShared, header.index}});  // It begins again without keys.
+    const auto& term = *settings().approved_topics.find(kShared, header.manifest);
+    state::Stamp stamp = state::decode_stamp(last->stamp());
+    RankMarks marks = rank_marks_in(stamp.approval_roots, term, header.manifest);
     Bytes body;
     const auto append = [&](const MessageView& message) {
       append_stored(body, uncompressed(message));
@@ -71,10 +74,12 @@ class RandomThief : public Approvals, public testing::WithParamInterface<uint64_
       if (cheats()) proof.end.rank = 0;
       if (cheats()) proof.end = {};
       const std::string records_key = approval_key(as_text(record.subject));
-      if (!cheats())
+      if (!cheats()) {
         append({.topic = kShared,
                 .key = records_key,
                 .data = ApprovalMessage{record, proof}.encode()});
+        marks.note(record, proof == ApprovalProof(), *settings().controller(a), header.manifest);
+      }
       if (cheats()) value = random.pick(approved).value;
       for (uint64_t copies = cheats() ? random.below(3) : 1; copies > 0; --copies) {
         append({.topic = kShared,
@@ -86,7 +91,7 @@ class RandomThief : public Approvals, public testing::WithParamInterface<uint64_
       if (cheats()) append({.topic = kShared, .key = records_key, .change = {.is_deletion = true}});
     }
     append({.topic = "routes"});
-    state::Stamp stamp = state::decode_stamp(last->stamp());
+    set_rank_marks(stamp.approval_roots, term, marks);
     stamp.topics = table.topics();
     stamp.fingerprint = table.fingerprint();
     stamp.approval_roots[approval_tree_id(kShared, since)] =
