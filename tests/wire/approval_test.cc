@@ -14,7 +14,7 @@ Approval sample_approval(std::string key = "table") {
 }
 
 TEST(Approval, BindsTheClusterTopicKeyContentAndTime) {
-  const auto [cluster, topic, key, content, signature] = sample_approval();
+  const auto [cluster, topic, key, content, signature, others] = sample_approval();
   const Digest subject = approval_subject(topic, key);
   EXPECT_TRUE(signature.is_good_for(cluster_id(cluster), subject, content));
   EXPECT_FALSE(signature.is_good_for(cluster_id("other"), subject, content));
