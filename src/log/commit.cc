@@ -165,8 +165,7 @@ Result<> SegmentedLog::start(const Listing& listing, const std::optional<Segment
 // What a start writes follows from what it has read, so the node need not wait for that.
 Result<> SegmentedLog::run_or_postpone(std::unique_ptr<Commit> commit) {
   const Result<> ran = commit->run();
-  if (ran) finish_commit(std::move(commit));
-  if (!is_lack_of_room(ran)) return ran;
+  if (!is_lack_of_room(ran)) return ran.map([&] { finish_commit(std::move(commit)); });
   static_cast<PlannedCommit&>(*commit).written = ++written_;
   postponed_ = std::move(commit);
   return {};

@@ -17,22 +17,26 @@ ByteSpan in_blocks(BlockBuffer& buffer, ByteSpan bytes) {
 
 // Descriptors are scarce, so each file is closed in between. Linux still reports an error of its
 // write-back to the first who syncs it.
-Result<> write_drafts(Disk& disk, std::span<const std::string> drafts,
-                      std::span<const NamedBytes> files) {
+Result<size_t> write_drafts(Disk& disk, std::span<const std::string> drafts,
+                            std::span<const NamedBytes> files,
+                            const std::function<bool()>& is_time_up) {
   BlockBuffer buffer;
-  for (size_t i = 0; i < files.size(); ++i) {
-    std::ignore = disk.remove(drafts[i]);  // A crash may have left one.
-    Result<std::shared_ptr<File>> file = disk.create(drafts[i]);
+  const auto may_begin = [&](size_t i) { return i == 0 || !is_time_up || !is_time_up(); };
+  size_t written = 0;
+  for (; written < files.size() && may_begin(written); ++written) {
+    std::ignore = disk.remove(drafts[written]);  // A crash may have left one.
+    Result<std::shared_ptr<File>> file = disk.create(drafts[written]);
     TRY(file);
-    TRY((*file)->write_cached(0, in_blocks(buffer, files[i].bytes)));
+    TRY((*file)->write_cached(0, in_blocks(buffer, files[written].bytes)));
   }
-  for (const std::string& draft : drafts) {
-    const Result<std::shared_ptr<File>> file = disk.open(draft);
+  size_t synced = 0;
+  for (; synced < written && may_begin(synced); ++synced) {
+    const Result<std::shared_ptr<File>> file = disk.open(drafts[synced]);
     TRY(file);
     TRY((*file)->sync());
     (*file)->evict(0, 0);
   }
-  return {};
+  return synced;
 }
 
 }  // namespace
@@ -62,13 +66,18 @@ Result<std::shared_ptr<File>> replace_file(Disk& disk, const std::string& draft,
   return file;
 }
 
-Result<> replace_files(Disk& disk, const std::string& draft, std::span<const NamedBytes> files) {
+Result<size_t> replace_files(Disk& disk, const std::string& draft,
+                             std::span<const NamedBytes> files,
+                             const std::function<bool()>& is_time_up) {
   std::vector<std::string> drafts(files.size());
   for (size_t i = 0; i < files.size(); ++i) drafts[i] = fmt::format("{}-{}", draft, i);
-  const Result<> written = write_drafts(disk, drafts, files);
+  const Result<size_t> written = write_drafts(disk, drafts, files, is_time_up);
   for (size_t i = 0; i < files.size(); ++i) {
-    if (written) TRY(disk.rename(drafts[i], files[i].name));
-    if (!written) std::ignore = disk.remove(drafts[i]);  // The disk may be full.
+    if (i < written.value_or(0)) {
+      TRY(disk.rename(drafts[i], files[i].name));
+    } else {
+      std::ignore = disk.remove(drafts[i]);  // The disk may be full.
+    }
   }
   return written;
 }

@@ -2,6 +2,8 @@
 // leaves the old file or the new one. config/files.h does the same for files outside that folder.
 #pragma once
 
+#include <functional>
+
 #include "log/disk.h"
 
 namespace toruscast {
@@ -24,7 +26,10 @@ struct NamedBytes {
   Bytes bytes;
 };
 // The same for several files, whose drafts are `draft` with a number. All are on their way before
-// the first is synced, so that the file system can put them into one commit of its own.
-Result<> replace_files(Disk& disk, const std::string& draft, std::span<const NamedBytes> files);
+// the first is synced, so that the file system can put them into one commit of its own. Once
+// `is_time_up`, it stops early. Returns how many of the first files it has replaced: at least one.
+Result<size_t> replace_files(Disk& disk, const std::string& draft,
+                             std::span<const NamedBytes> files,
+                             const std::function<bool()>& is_time_up = {});
 
 }  // namespace toruscast

@@ -16,6 +16,8 @@ namespace {
 
 // A node that is behind and has cores to spare takes its steps far more often.
 constexpr Duration kStarvedStepGap = 100ms;
+// The log cannot begin its next segment meanwhile, and a node that stands still is not waited for.
+constexpr Duration kLongestStateChore = 1s;
 // A review looks at every table, so most steps make none.
 constexpr Duration kReviewStampsEvery = 250ms;
 
@@ -412,6 +414,8 @@ Time Replica::step(Time now) {
   if (publishes_) publishes_->step(now);
   if (digester_) wake = std::min(wake, digester_->step(now));
   review_stamps(now);
+  if (chore_ == Chore::kState && now >= chore_began_ + kLongestStateChore)
+    keeper_->shelf().cut_chore_short();
   if (now < chores_wait_until_) {
     wake = std::min(wake, chores_wait_until_);
   } else if (chore_ == Chore::kNone && disk_budget_.may_write_small_files()) {

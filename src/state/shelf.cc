@@ -110,8 +110,12 @@ struct Shelf::Chore final : Commit {
   Result<> write_values() {
     std::vector<NamedBytes> files;
     for (const auto& [label, value] : to_write) files.push_back(file_of(label, *value));
-    Result<> written = replace_files(disk, kDraftName, files);
-    if (!written) to_write.clear();
+    const Result<size_t> count =
+        replace_files(disk, kDraftName, files, [this] { return is_time_up->load(); });
+    planned_files = files.size();
+    to_write.erase(std::next(to_write.begin(), static_cast<ptrdiff_t>(count.value_or(0))),
+                   to_write.end());
+    Result<> written = count.map([](size_t) {});
     if (written && marks_level && packs.bytes() > 0) written = write_level_mark(disk, kFourthLevel);
     if (written) written = packs.write(disk, kDraftName);
     if (!written) packs.drop_writes();
@@ -142,6 +146,8 @@ struct Shelf::Chore final : Commit {
   bool marks_level = false;
   bool lacks_room = false;
   bool must_run_again = false;
+  std::shared_ptr<const std::atomic<bool>> is_time_up;
+  size_t planned_files = 0;
   std::map<Label, std::shared_ptr<const Bytes>> to_write;  // each to its own file
   std::vector<std::shared_ptr<const Bytes>> packed;        // which `packs` points into
   PackSet::Job packs;
@@ -323,10 +329,12 @@ std::unique_ptr<Commit> Shelf::begin_chore() { return plan_chore(/*may_compact=*
 std::unique_ptr<Commit> Shelf::plan_chore(bool may_compact) {
   if (busy_ || (!failed_chore_ && !has_work(may_compact))) return nullptr;
   busy_ = true;
+  *is_time_up_ = false;
   if (failed_chore_) return std::move(failed_chore_);
   auto chore = std::make_unique<Chore>(disk_);
   chore->limit = std::exchange(limit_to_record_, {});
   chore->checkpoints = checkpoint_changes_;
+  chore->is_time_up = is_time_up_;
   chore->may_defer = !has_deferred_;
   chore->marks_level = !has_level_mark_;
   // All removals go first, since a file that was found rotten may be waiting to be written again.
@@ -335,7 +343,8 @@ std::unique_ptr<Commit> Shelf::plan_chore(bool may_compact) {
     ++chore->removals;
   }
   chore->packs = packs_.begin_job(chore->removals > chore->to_remove.size(), may_compact);
-  if (unwanted_.empty()) choose_values(*chore, kFilesPerChore - chore->to_remove.size());
+  if (unwanted_.empty())
+    choose_values(*chore, std::min(most_files_, kFilesPerChore - chore->to_remove.size()));
   return chore;
 }
 
@@ -392,6 +401,9 @@ std::optional<uint64_t> Shelf::finish_chore(std::unique_ptr<Commit> chore) {
   for (const auto& [source, seq] : finished.checkpoints) {
     if (checkpoint_changes_.at(source) == seq) checkpoint_changes_.erase(source);
   }
+  // The files that a chore has no time to sync are written in vain, so the next one takes fewer.
+  if (const size_t files = finished.planned_files; files > 0)
+    most_files_ = *is_time_up_ ? (files + 1) / 2 : std::max(most_files_, files + 1);
   removals_done_ += finished.removals;
   has_deferred_ = finished.bytes() == 0 && finished.free_bytes;
   busy_ = false;

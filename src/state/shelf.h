@@ -2,6 +2,7 @@
 // at once, and otherwise in one file each, named by its hash.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <set>
@@ -77,6 +78,8 @@ class Shelf {
   // The disk's share of a few of the adds and removes that wait. Null if there is none, or while a
   // chore is under way. Finish it only if it ran without error.
   std::unique_ptr<Commit> begin_chore();
+  // Has the chore under way end after the file that it is writing, since others wait for it.
+  void cut_chore_short() { *is_time_up_ = true; }
   // Returns the disk's free bytes, if the chore had values and the disk can tell. On a nearly full
   // disk every other chore only measures, and returns what its values would leave.
   std::optional<uint64_t> finish_chore(std::unique_ptr<Commit> chore);
@@ -120,6 +123,8 @@ class Shelf {
   std::optional<size_t> limit_to_record_;
   std::string first_read_error_;
   std::unique_ptr<Commit> failed_chore_;  // which is then the next
+  std::shared_ptr<std::atomic<bool>> is_time_up_ = std::make_shared<std::atomic<bool>>();
+  size_t most_files_ = SIZE_MAX;  // that a chore has time to write
   bool allows_packs_ = false;
   bool has_level_mark_ = false;
   bool was_read_whole_ = false;

@@ -8,7 +8,7 @@ import time
 import unittest
 
 from faults import configure, read_config, stop, wait_status
-from harness import BIN, PATIENCE_S, ClusterTest, wait_until
+from harness import BIN, PATIENCE_S, ClusterTest, message_line, wait_until
 from test_monitoring import wait_for_check
 
 
@@ -105,6 +105,23 @@ class HungSubmission(HungAsynchronousWrite):
     """The file system does not even accept the write, which the event loop submits itself."""
 
     MODE, HANGS_ON = b"b", "l"
+
+
+class CrawlingDisk(ClusterTest):
+    def test_the_values_of_the_state_are_saved_a_few_at_a_time(self):
+        """The log's next segment waits for such a chore, and 16 files would take half a minute."""
+        node, control = self.nodes[8], self.nodes[8].folder / "faulty-disk"
+        stop([node])
+        control.write_bytes(b"q-")
+        node.start(env=os.environ | {"LD_PRELOAD": BIN / "libfaulty_disk.so", "FAULTY_DISK": control})
+        node.wait_ready()
+        node.send_signal(signal.SIGSTOP)
+        self.nodes[0].publish_lines([message_line(os.urandom(40_000), "routes", str(key)) for key in range(32)])
+        HungDiskIsReported.set_disks([node], b"c")
+        node.send_signal(signal.SIGCONT)
+        self.assertLess(len(wait_until(lambda: list(node.data.glob("state-*")), "a value is saved")), 8)
+        HungDiskIsReported.set_disks([node], b"q")
+        wait_until(lambda: len(list(node.data.glob("state-*"))) == 32, "all are saved")
 
 
 class HungDiskIsReported(ClusterTest):
