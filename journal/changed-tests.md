@@ -601,3 +601,4 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - The thieves in `tests/standby` write the rank marks, or none of their entries would be valid.
 - `test_a_controller_that_has_handed_topics_on…` has names of 20 bytes in place of 40, since the rank marks take room. It still demands one topic that fits and one that is refused.
 - Two tests in `test_deletions_after_a_fence.py` demanded a doubt in place of a clean controller's deletion. They now demand that deletion, and the doubt for a key that only the attacker or the takeover has removed.
+- `passes_a_stream` counts the orders that a controller lacks. It leaves out those that have lent their room, which were evicted before and so were not counted either.

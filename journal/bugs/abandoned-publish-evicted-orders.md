@@ -12,6 +12,17 @@ An independent test then found that a measurement of the disk could still includ
 
 **Cost.** For that time the values take more than half, though never the log's margin.
 
-**What cannot be fixed.** If the disk cannot hold both, the old value must go first, since a publish is acknowledged only once its bytes are stored. To refuse it would stop all large orders on a disk that history has filled.
+**If the disk cannot hold both,** some nodes must delete the old value first, since a message goes out only once its bytes are stored. To refuse the new one would stop all large orders on a disk that history has filled. We had concluded that this could not be fixed. But an order needs only its controller and that one's neighbours before its message.
 
-**Test.** `MakingRoom.NorDoesItWhenTheValuesHaveTheirHalfOfTheDisk` and `MakingRoom.AnOfferThatEndsWhileTheDiskIsMeasuredEvictsNoOrder`.
+- The offer's ticket now says so, from level 4 on. Every other node keeps its history until the message has come, and is asked for its receipt afterwards.
+- The controller and its neighbours only *lend* the room. The old order stays on their books as lacking, and they fetch it again if no message comes. It is then not young, and gives way again even while it is being fetched, so a retry does not wait for it.
+
+We considered lending on all nodes, with three that keep everything, which would cover state too. But if those three then drop the order for good reason, all others lack it and none says that it is gone, so readers would wait for ever.
+
+Our first version left lent orders among the four that a node repairs at a time. They then kept new orders from their turn.
+
+On such disks each large order now waits the second in which its controller hopes for the sentinels.
+
+**Still open.** State needs the sentinels' receipts before its message, and all nodes pass its bytes on. So an abandoned publish of large *state* still takes an old order's room, if no disk can hold both. That needs a value of nearly half the disk. The order is fetched again if a neighbour has it.
+
+**Test.** `MakingRoom.NorDoesItWhenTheValuesHaveTheirHalfOfTheDisk`, `MakingRoom.AnOfferThatEndsWhileTheDiskIsMeasuredEvictsNoOrder`, `Eviction.AnAbandonedPublishEvictsNoOrder` and `Eviction.APublishAfterAnAbandonedOneWaitsForNoOrderThatIsFetchedAgain`. `KnownIssue.AnAbandonedPublishOfStateEvictsNoOrder` is expected to fail.

@@ -1,6 +1,7 @@
 #include "blobs/allocator.h"
 
 #include "blobs/eviction_queue.h"
+#include "blobs/ticket.h"
 
 namespace toruscast::blobs {
 namespace {
@@ -108,7 +109,10 @@ std::optional<BlobId> Allocator::choose(bool must_be_named) {
   std::map<uint64_t, BlobId> in_order;
   for (auto& [id, request] : waiting_) {
     if (!request.since) request.since = now_;
-    if (!must_be_named || store_.find(id)->is_named()) in_order[request.serial] = id;
+    const Blob& blob = *store_.find(id);
+    request.waits_for_message &= needs_only_neighbours(blob.ticket);
+    if (blob.is_named() || !(must_be_named || request.waits_for_message))
+      in_order[request.serial] = id;
   }
   std::map<Source, BlobId> firsts;
   // A source's named blobs have one budget in may_begin(), and its others have another.
@@ -206,6 +210,7 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
     return cancel(id);
   }
   if (!outcome.error.empty()) return refuse(id, outcome.error);
+  if (!blob->was_displaced && store_.lend_again(id)) return;
 
   measure();
   const uint64_t size = id.ref.size;
@@ -228,8 +233,7 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
     host_.shrink_log(excess(outcome.free_bytes, size + Layout(size).table_bytes() + slack));
     try_at_ = now_ + kRetryInterval;
   } else if (may_displace && total_.history > 0 && most >= size) {
-    using enum BlobStore::Rival;
-    waiting_[id].waits_for_young = !store_.evict_next(blob->is_named() ? kNamedBlob : kOffer);
+    waiting_[id].waits_for_young = !take_room_of_history(id);
     try_at_ = waiting_[id].waits_for_young ? now_ + kRetryInterval : now_;
   } else if (may_displace && room_without(total_.history + total_.lapsed) >= size &&
              drop_lapsed()) {
@@ -242,6 +246,21 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
                        in_mib(size), in_mib(outcome.free_bytes), in_mib(most)),
            /*is_disk_full=*/outcome.free_bytes < log.margin_bytes);
   }
+}
+
+// False if the blob must wait. A publish without a message may still fail, and all disks may be
+// alike. So the nodes whose word it does not need keep their history, and the others get it back
+// from those.
+bool Allocator::take_room_of_history(const BlobId& id) {
+  const Blob& blob = *store_.find(id);
+  if (blob.is_named()) return store_.evict_next(BlobStore::Rival::kNamedBlob);
+  const Controller* controller = settings_.controller(id.source);
+  if (controller && (controller->node == settings_.self || settings_.port_to(controller->node)))
+    return store_.lend_next(id.source);
+  if (settings_.level < kFourthLevel || !needs_only_neighbours(blob.ticket))
+    return store_.evict_next(BlobStore::Rival::kOtherFiles);
+  waiting_[id].waits_for_message = true;
+  return false;
 }
 
 // The half that the blobs may take shrinks as the state or another writer grows.

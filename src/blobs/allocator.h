@@ -3,18 +3,24 @@
 #pragma once
 
 #include "blobs/blob_store.h"
+#include "broadcast/settings.h"
 
 namespace toruscast::blobs {
 
 // Named blobs take at most half of the room that they and the log have together, and no blob takes
 // the margin that the log needs. To make room the log shrinks, and the oldest history gives way. A
 // young blob never does: whoever needs its room waits. History gives way to a blob that has no
-// message yet only if the disk cannot hold both, since that publish may still fail.
+// message yet only if the disk cannot hold both, since that publish may still fail. Even then an
+// order takes room only on its controller and that one's neighbours, and there only as a loan.
 class Allocator {
  public:
   // All of these must outlive it.
-  Allocator(BlobStore& store, BlobDisk& disk, BlobHost& host)
-      : store_(store), disk_(disk), host_(host), is_room_unknown_(!store.blobs().empty()) {}
+  Allocator(BlobStore& store, BlobDisk& disk, BlobHost& host, const Settings& settings)
+      : store_(store),
+        disk_(disk),
+        host_(host),
+        settings_(settings),
+        is_room_unknown_(!store.blobs().empty()) {}
 
   // The blob is absent. In time it is either allocated, or has a refusal. Before its message, only
   // its controller knows whether it is for state.
@@ -29,10 +35,10 @@ class Allocator {
   }
   // Other files have taken room on the disk, or are about to, and leave this much free.
   void note_other_files(uint64_t free_bytes = UINT64_MAX);
-  // Whether files that can wait should, since a young blob has room that the log will need.
-  // Until the disk has been measured, it may have.
   // What the disk lets the blobs take, as of the last look.
   uint64_t half_bytes() const { return half_bytes_; }
+  // Whether files that can wait should, since a young blob has room that the log will need.
+  // Until the disk has been measured, it may have.
   bool is_making_room() const { return shortage_ || is_room_unknown_; }
   // Returns when to call it again.
   Time step(Time now);
@@ -55,8 +61,9 @@ class Allocator {
     uint64_t serial = 0;
     bool is_for_state = false;
     bool waits_for_young = false;  // as of its last try on the disk
-    std::optional<Time> since;     // the first step that has seen it
-    int shrinks = 0;               // how often the log has been asked to shrink for it
+    bool waits_for_message = false;
+    std::optional<Time> since;  // the first step that has seen it
+    int shrinks = 0;            // how often the log has been asked to shrink for it
   };
 
   // The log lacks room that history takes.
@@ -73,6 +80,7 @@ class Allocator {
   uint64_t bytes_beside_half(const BlobId& id) const;
   void forget_refusals(uint64_t room_bytes);
   void finish(const BlobId& id, const BlobDisk::Allocation& outcome);
+  bool take_room_of_history(const BlobId& id);
   bool is_far_past_state_limit(Source source);
   void review(uint64_t free_bytes);
   bool drop_lapsed();
@@ -82,6 +90,7 @@ class Allocator {
   BlobStore& store_;
   BlobDisk& disk_;
   BlobHost& host_;
+  const Settings& settings_;
   bool is_room_unknown_;
   std::map<BlobId, Request> waiting_;
   uint64_t requests_ = 0;

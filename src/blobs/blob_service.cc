@@ -14,7 +14,7 @@ constexpr Duration kScanPausePerBlob = 10us;
 
 // All disks may have run short together. The nodes must then not wait for each other.
 bool is_still_dropped(const Blob& blob) {
-  return blob.was_displaced && blob.phase == Blob::kAbsent && blob.ticket == 0;
+  return blob.was_displaced && !blob.lent_to && blob.phase == Blob::kAbsent && blob.ticket == 0;
 }
 
 }  // namespace
@@ -26,7 +26,7 @@ BlobService::BlobService(const Settings& settings, BlobStore& store, BlobDisk& d
       disk_(disk),
       host_(host),
       links_(links),
-      allocator_(store, disk, host),
+      allocator_(store, disk, host, settings),
       server_(settings, store, disk, links),
       peers_(settings.shape.links()) {
   store_.on_files_removed([this](const BlobId& id) { transfers_.erase(id); });
@@ -241,7 +241,7 @@ void BlobService::open_transfers() {
     if (blob.is_suspect) verify(id);
     if (blob.ticket != 0) {
       open(id);
-    } else if (blob.is_lacking()) {
+    } else if (blob.is_lacking() && !store_.is_on_loan(blob)) {
       const bool has_failed = blob.is_stalled || !blob.refusal.empty();
       queues[id.source].emplace_back(has_failed ? blob.used_at : Time::min(), !blob.is_state(),
                                      blob.first_seq, &id);
@@ -396,7 +396,7 @@ bool BlobService::advance(const TransferPtr& pointer, Blob& blob) {
 
   // Room is taken only for a blob that somebody has, or a message alone could displace others.
   if (blob.phase == Blob::kAbsent && (blob.ticket != 0 || transfer.picker.has_supplier()) &&
-      (blob.refusal.empty() || now_ >= blob.used_at + kRefusalPause)) {
+      (blob.refusal.empty() || now_ >= blob.used_at + kRefusalPause) && !store_.is_on_loan(blob)) {
     allocator_.request(id);
     transfer.has_asked_for_room = true;
   }

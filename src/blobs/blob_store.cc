@@ -171,6 +171,7 @@ void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key>
                              bool is_revoked) {
   const auto found = blobs_.try_emplace(id).first;
   Blob& blob = found->second;
+  if (!blob.is_named() && blob.phase != Blob::kAbsent && has_started_) drop_lenders(id.source);
   if (!key && !blob.is_named() && blob.phase != Blob::kStored &&
       seq <= floors_[id.source].dropped) {
     note_missed(id.source, seq);
@@ -179,6 +180,7 @@ void BlobStore::note_message(const BlobId& id, Seq seq, std::optional<Blob::Key>
     blob.was_displaced = true;
   } else if (seq > blob.last_seq) {
     blob.was_displaced = false;
+    blob.lent_to.reset();
   }
   if (blob.first_seq == Seq() || seq < blob.first_seq) blob.first_seq = seq;
   if (seq > blob.known_seq) blob.keep_until(now_ + kLeastRetention);
@@ -313,7 +315,9 @@ void BlobStore::set_phase(const BlobId& id, Blob::Phase phase) {
   if (phase >= Blob::kAllocated) blob.refusal.clear();
   if (phase == Blob::kStored) {
     blob.used_at = now_;
-    blob.keep_until(now_ + kLeastRetention);
+    // Its readers have had their time, and a retry of the failed publish must not wait for more.
+    if (!std::exchange(blob.lent_to, {}) || blob.ticket != 0 || blob.holds > 0)
+      blob.keep_until(now_ + kLeastRetention);
     blob.is_stalled = false;
     blob.saved_seq = {};
     blob.is_saved_as_young = true;
@@ -375,7 +379,8 @@ void BlobStore::forget(BlobId id, Rival rival) {
   if (rival != Rival::kOtherFiles) floor.for_good = std::max(floor.for_good, seq);
   // Otherwise a start would find the message without its file, and wait for it in vain.
   if (blob.phase == Blob::kStored) save_floors(id.source);
-  if (blob.phase != Blob::kStored) note_missed(id.source, blob.last_seq);
+  const bool was_lent = std::exchange(blob.lent_to, {}).has_value();
+  if (blob.phase != Blob::kStored && !was_lent) note_missed(id.source, blob.last_seq);
   lost_count_ += has_started_ && blob.is_lacking() && !blob.was_state && !blob.was_displaced;
   blob.first_seq = blob.last_seq = blob.known_seq = {};
   blob.keys.clear();
@@ -394,6 +399,50 @@ bool BlobStore::evict_next(Rival rival) {
   if (is_young(blob) && (rival != Rival::kNamedBlob || now_ < blob.owed_until)) return false;
   evict(first->first, rival);
   return true;
+}
+
+bool BlobStore::lend_next(Source borrower) {
+  const EvictionQueue::Item* first = EvictionQueue(blobs_).pop();
+  if (!first || is_young(first->second)) return false;
+  Blob& blob = blobs_.at(first->first);
+  // Nobody could be asked for it by its seq.
+  if (blob.known_seq == Seq()) return evict_next(Rival::kOtherFiles);
+  blob.lent_to = borrower;
+  blob.was_displaced = true;
+  ++version_;
+  discard(first->first);
+  return true;
+}
+
+bool BlobStore::lend_again(const BlobId& borrower) {
+  const auto lender = std::ranges::find_if(pending_, [this](const BlobId& id) {
+    const Blob& blob = blobs_.at(id);
+    return blob.lent_to && blob.phase == Blob::kAllocated && blob.is_history();
+  });
+  if (lender == pending_.end()) return false;
+  if (blobs_.at(borrower).is_named()) {
+    evict(*lender, Rival::kOtherFiles);
+  } else {
+    blobs_.at(*lender).lent_to = borrower.source;
+    discard(*lender);
+  }
+  return true;
+}
+
+bool BlobStore::is_on_loan(const Blob& blob) const {
+  return blob.lent_to && blob.is_history() && std::ranges::any_of(blobs_, [&](const auto& each) {
+           return each.first.source == blob.lent_to && !each.second.is_named() &&
+                  (each.second.ticket != 0 || each.second.holds > 0);
+         });
+}
+
+void BlobStore::drop_lenders(Source borrower) {
+  for (auto next = pending_.begin(); next != pending_.end();) {
+    const BlobId id = *next++;
+    const Blob& blob = blobs_.at(id);
+    if (blob.lent_to == borrower && blob.phase == Blob::kAbsent && blob.is_history())
+      evict(id, Rival::kOtherFiles);
+  }
 }
 
 // The saved floors stay below every blob that is lacking, or a start would give it up. One that a

@@ -67,6 +67,9 @@ struct Blob {
   bool is_late = false;      // it was given room only after its message had come
   bool was_state = false;
   bool was_displaced = false;  // other files have taken its room once, and a reader wants it back
+  // It has lent its room to a value of this source that has no message yet. It is dropped if a
+  // message comes, and is otherwise fetched again.
+  std::optional<Source> lent_to;
   // An earlier run has left its files unfinished, and they have yet to be searched for chunks.
   bool is_left_over = false;
   // The node has vouched for it, and its offer has lapsed. The message may still come, so it stays
@@ -170,6 +173,12 @@ class BlobStore {
   // that is young. What gives way to other files is fetched again if a reader asks for it.
   enum class Rival : uint8_t { kOffer, kNamedBlob, kOtherFiles };
   bool evict_next(Rival rival);
+  // The same for a value without a message, but the history gets its room back if none comes.
+  bool lend_next(Source borrower);
+  // Takes the room of a lent blob that is being fetched again. False if there is none.
+  bool lend_again(const BlobId& borrower);
+  // Whether the blob must still do without its room.
+  bool is_on_loan(const Blob& blob) const;
   // Whether it is stored, and its readers have not had their time, which passes only while the node
   // runs. No lack of room deletes such a blob, since all disks may be running low together.
   bool is_young(const Blob& blob) const;
@@ -225,6 +234,7 @@ class BlobStore {
   void forget_replaced_keys(Source source, Blob& blob) const;
   void evict(BlobId id, Rival rival = Rival::kOffer);
   void forget(BlobId id, Rival rival = Rival::kOffer);
+  void drop_lenders(Source borrower);
   void lapse_offers();
   void trim_history();
   bool is_kept_for_neighbour(const BlobId& id, const Blob& blob) const;

@@ -191,7 +191,8 @@ void Outbox::offer(Outgoing& outgoing) {
     outgoing.ticket = other.ticket;
     outgoing.vouched_until = other.vouched_until;
   }
-  if (outgoing.ticket == 0) outgoing.ticket = make_ticket(++serial_, outgoing.seq);
+  if (outgoing.ticket == 0)
+    outgoing.ticket = make_ticket(++serial_, outgoing.seq, outgoing.must_settle);
   outgoing.phase = Outgoing::kOffered;
   propose_at_ = Time::min();
 }
@@ -262,7 +263,7 @@ void Outbox::renew_tickets() {
   ++serial_;
   for (Outgoing& outgoing : outgoing_) {
     if (outgoing.ticket == 0 || outgoing.phase == Outgoing::kFailed) continue;
-    outgoing.ticket = make_ticket(serial_, outgoing.seq);
+    outgoing.ticket = make_ticket(serial_, outgoing.seq, outgoing.must_settle);
     outgoing.phase = Outgoing::kOffered;
     outgoing.confirmations = 0;
     outgoing.offered_at = {};

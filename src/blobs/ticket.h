@@ -3,7 +3,9 @@
 // An offer ahead of a message asks whether a node has synced the blob. An offer that follows its
 // message asks whether the node also keeps the blob for that message. Its ticket has the highest
 // bit set, and ends in the low half of the message's seq. Release 0.3.0 never sets that bit, and
-// only compares tickets, so this takes no level.
+// only compares tickets, so this takes no level. In an offer that goes ahead, the next bit says
+// that the message will go out once the controller's neighbours have the blob. It counts from level
+// 4 on.
 #pragma once
 
 #include <optional>
@@ -14,10 +16,16 @@
 namespace toruscast::blobs {
 
 constexpr uint64_t kFollowsMessageBit = uint64_t{1} << 63;
+constexpr uint64_t kNeedsOnlyNeighboursBit = uint64_t{1} << 62;
+
+constexpr bool needs_only_neighbours(uint64_t ticket) {
+  return (ticket & (kFollowsMessageBit | kNeedsOnlyNeighboursBit)) == kNeedsOnlyNeighboursBit;
+}
 
 // The seq is 0 for an offer that goes ahead of its message.
-constexpr uint64_t make_ticket(uint64_t serial, Seq seq) {
-  if (seq == Seq()) return serial & ~kFollowsMessageBit;
+constexpr uint64_t make_ticket(uint64_t serial, Seq seq, bool must_settle = true) {
+  if (seq == Seq())
+    return serial % kNeedsOnlyNeighboursBit | (must_settle ? 0 : kNeedsOnlyNeighboursBit);
   return kFollowsMessageBit | serial << 32 | static_cast<uint32_t>(seq.value);
 }
 

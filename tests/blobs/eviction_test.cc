@@ -134,20 +134,63 @@ TEST(Eviction, ANodeCountsTheOrdersThatItNeverGot) {
   EXPECT_EQ(torus[5].store->lost_count(), 0u);
 }
 
-// A value needs its room before anybody knows whether its message will come.
-TEST(KnownIssue, AnAbandonedPublishEvictsNoOrder) {
-  Torus torus("3x3");
-  torus[4].disk.capacity = 5 * MiB;
-  torus[4].host.room.margin_bytes = 2 * MiB;
-  const Value order(2 * MiB, 1);
-  ASSERT_EQ(torus.publish(0, order), "");
-  torus.run(1min);
-  ASSERT_TRUE(torus[4].holds(id_of(order)));
-  auto abandoned = torus.upload(0, Value(2 * MiB, 2));
+// Every disk has an old order, and no room for another beside it.
+struct RoomForOne : Torus {
+  explicit RoomForOne(std::string_view shape) : Torus(shape) {
+    for (Member& member : members) {
+      member.settings.level = kFourthLevel;
+      member.disk.capacity = 5 * MiB;
+      member.host.room.margin_bytes = 2 * MiB;
+    }
+    EXPECT_EQ(publish(0, order), "");
+    run(1min);
+    EXPECT_TRUE(all_hold(id_of(order)));
+  }
+
+  const Value order{2 * MiB, 1};
+};
+
+TEST(Eviction, AnAbandonedPublishEvictsNoOrder) {
+  for (const std::string_view shape : {"3x3", "3x3x3"}) {
+    RoomForOne torus(shape);
+    for (const Duration time : {0ms, 10ms, 30ms, 5000ms}) {
+      auto abandoned = torus.upload(time / 10ms % 2, Value(2 * MiB, 2));
+      torus.run(time);
+      abandoned.reset();
+      torus.run(5s);
+      EXPECT_TRUE(torus.all_hold(id_of(torus.order))) << shape << ", after " << time / 1ms << " ms";
+    }
+  }
+}
+
+TEST(Eviction, APublishAfterAnAbandonedOneWaitsForNoOrderThatIsFetchedAgain) {
+  for (Duration pause = 5ms; pause < 1s; pause += pause / 2 + 1ms) {
+    RoomForOne torus("3x3");
+    auto abandoned = torus.upload(0, Value(2 * MiB, 2));
+    torus.run(2s);
+    abandoned.reset();
+    torus.run(pause);
+    const Value next(2 * MiB, 3);
+    const Time began = torus.now;
+    ASSERT_EQ(torus.publish(pause / 1ms % 2, next), "") << pause / 1ms;
+    EXPECT_LT(torus.now - began, 5s);
+    torus.run(15s);
+    EXPECT_TRUE(torus.all_hold(id_of(next, pause / 1ms % 2)));
+    for (Member& member : torus.members)
+      EXPECT_TRUE(member.store->pending().empty()) << pause / 1ms;
+  }
+}
+
+// State needs the sentinels' word before its message. See
+// journal/bugs/abandoned-publish-evicted-orders.md.
+TEST(KnownIssue, AnAbandonedPublishOfStateEvictsNoOrder) {
+  RoomForOne torus("3x3");
+  auto abandoned = torus.upload(0, Value(2 * MiB, 2), /*key=*/1);
   torus.run(5s);
   abandoned.reset();
-  torus.run(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(torus[4].holds(id_of(order))), "holds(id_of(order))");
+  torus.run(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(torus.all_hold(id_of(torus.order))), "all_hold");
+  for (Member& member : torus.members) EXPECT_TRUE(member.store->pending().empty());
 }
 
 TEST(Eviction, GivesRoomBackWhenOtherFilesHaveTakenTheOtherHalf) {
@@ -189,7 +232,8 @@ TEST(Eviction, AtTheLimitOnTheirNumberTheSourceWithTheMostValuesGivesWay) {
   Time now = Time() + 24h;
   store.start([](Source) { return Seq(kMaxHistoryBlobs); }, now);
   store.hold(next);
-  Allocator allocator(store, disk, host);
+  const Settings settings;
+  Allocator allocator(store, disk, host, settings);
   allocator.request(next);
   for (int step = 0; step < 10; ++step, disk.run()) allocator.step(now += 100ms);
   EXPECT_EQ(store.find(next)->phase, Blob::kAllocated);

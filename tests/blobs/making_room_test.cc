@@ -137,7 +137,9 @@ bool passes_a_stream(Torus& torus, std::optional<Digest> slot, Duration time) {
     if (publishes.size() < 2) begin(0, 128 * KiB, {});
     if (passed == 0s) begin(1, 3 * MiB, slot);
     torus.run(1s, [&] { return publishes.remove_if(advance) > 0 && has_passed; });
-    const auto is_lacking = [](const auto& each) { return each.second.is_lacking(); };
+    const auto is_lacking = [](const auto& each) {
+      return each.second.is_lacking() && !each.second.lent_to;
+    };
     most_lacked = std::max(most_lacked, std::ranges::count_if(torus[1].store->blobs(), is_lacking));
   }
   EXPECT_LE(most_lacked, 2) << "the value has kept its controller from the orders";
@@ -199,7 +201,8 @@ TEST(MakingRoom, AnOfferThatEndsWhileTheDiskIsMeasuredEvictsNoOrder) {
   Time now = Time() + 24h;
   store.start([](Source) { return Seq(1); }, now);
   store.hold(offered);
-  Allocator allocator(store, disk, host);
+  const Settings settings;
+  Allocator allocator(store, disk, host, settings);
   allocator.request(offered);
   for (int step = 0; step < 10; ++step, disk.run()) allocator.step(now += 100ms);
   ASSERT_EQ(disk.used(), 7 * MiB);
