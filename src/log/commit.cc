@@ -179,12 +179,18 @@ Result<> SegmentedLog::prepare_directory(const Listing& listing, WallTime now) {
   const uint64_t usable = room_bytes_ ? retention_.usable_bytes(*room_bytes_) : UINT64_MAX;
   const Result<> spared = manager_->write_spares(std::min(options_.limits.spare_bytes, usable));
   if (!is_lack_of_room(spared)) TRY(spared);
-  // A disk that is too full for this must still be trimmed. The first chore then tries again.
+  // On a disk that is too full for this, the first chore tries again. As in a forced trim, only the
+  // node's own ids hold their segments meanwhile.
   if (retention_.surplus(segments_, now) > 0) {
     ids_.archive(disk_);
     for (ids_.begin_saving(last_soon_trimmed(now)); ids_.is_saving();) {
       const IdSnapshots::Piece piece = ids_.take_piece();
-      ids_.finish_piece(piece, piece.write(disk_).has_value());
+      const bool is_written = piece.write(disk_).has_value();
+      if (!is_written && piece.source == options_.own_source) {
+        ids_.put_off(piece);
+      } else {
+        ids_.finish_piece(piece, is_written);
+      }
     }
   }
   return {};

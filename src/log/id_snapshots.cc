@@ -187,11 +187,20 @@ void IdSnapshots::archive(Disk& disk) {
 }
 
 bool IdSnapshots::needs(SegmentNumber segment) const {
-  return std::ranges::any_of(tracked_, [&](const auto& each) {
-    const Tracked& tracked = each.second;
-    return tracked.unsaved_from.value_or(kNoSegment) <= segment ||
-           tracked.saving_from.value_or(kNoSegment) <= segment;
-  });
+  return std::ranges::any_of(tracked_,
+                             [&](const auto& each) { return needs(segment, each.first); });
+}
+
+bool IdSnapshots::needs(SegmentNumber segment, Source source) const {
+  const Tracked& tracked = tracked_.at(source);
+  return tracked.unsaved_from.value_or(kNoSegment) <= segment ||
+         tracked.saving_from.value_or(kNoSegment) <= segment;
+}
+
+void IdSnapshots::note_saved_before(SegmentNumber segment) {
+  for (auto& [source, tracked] : tracked_) {
+    if (tracked.unsaved_from) tracked.unsaved_from = std::max(*tracked.unsaved_from, segment);
+  }
 }
 
 // Fetched ids are saved once they are complete, or a liar could cause a write with each one.

@@ -60,6 +60,9 @@ class IdSnapshots {
 
   // Whether trimming this segment could take an id that is in no file.
   bool needs(SegmentNumber segment) const;
+  bool needs(SegmentNumber segment, Source source) const;
+  // For a start, which does not say where it has found each entry.
+  void note_saved_before(SegmentNumber segment);
   // Chooses the histories with unsaved ids in the segments up to `through`, and those with ids that
   // are in no segment at all. Call it only while is_saving() is false.
   void begin_saving(std::optional<SegmentNumber> through);

@@ -329,6 +329,27 @@ TEST_F(ArchivedPublishIdsTest, OutlivePowerCutsAtAnyMoment) {
   EXPECT_GT(log->floor(kNear), Index(1));
 }
 
+// What the log deletes gives it no room, as when root has used the file system's reserve.
+TEST_F(ArchivedPublishIdsTest, OutliveAFullDisk) {
+  options.limits = {.segment_bytes = 64 * KiB, .retain_bytes = 1024 * MiB};
+  reopen();
+  add_tables(8);
+  turn_over();
+  disk.set_capacity(0);
+  for (int tries = 0; tries < 10; ++tries) {
+    if (tries == 5) reopen();
+    log->note_full_disk();
+    if (auto chore = log->begin_chore(now += 1s)) {
+      ASSERT_TRUE(chore->run());
+      log->finish_chore(std::move(chore));
+    }
+  }
+  disk.set_capacity({});
+  reopen();
+  for (uint64_t id = 1; id <= tables * kIdsInEntry; id += 7)
+    ASSERT_EQ(look_up(id), IdLookup::kUsed) << id;
+}
+
 TEST_F(ArchivedPublishIdsTest, GoOnceTheLogHasTrimmedThem) {
   options.limits.retain_bytes = 2 * MiB;
   reopen();

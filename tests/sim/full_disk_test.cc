@@ -12,7 +12,9 @@ WorldOptions options_of(uint64_t seed) {
   return {.shape = *Shape::parse("3x3x3"),
           .controllers = {NodeId(0), NodeId(13)},
           .seed = seed,
-          .machine = {.log = {.segment_bytes = 128 * KiB, .retain_bytes = 1024 * MiB}},
+          .machine = {.log = {.segment_bytes = 128 * KiB,
+                              .retain_bytes = 1024 * MiB,
+                              .scanned_bytes = 256 * KiB}},
           .state_topics =
               seed % 2 == 0 ? std::vector<std::string>{"routes"} : std::vector<std::string>()};
 }
