@@ -31,6 +31,18 @@ The copies are saved when they are a second or two old, as before, or once they 
 
 **Compaction** takes only packs that are over half empty, so it never writes more than it frees, and its failure stops nothing. Our first version began it once the removed values took more room than the others. On 4,096 nodes it then read every pack back whole, 39 MB/s on a machine of 32 nodes, and the machines with stalling disks were the tail. Now removed values may take seven times the room of the others, within 128 MiB, a quarter of the free room, and the 68 KiB that the manual gives each key. A pack is then nearly empty when its turn comes, and only the values that are left are read. So that a start need not read the rest either, a name is also brought up to date once most of its values have gone.
 
+**Seven times was more than it needed.** On machines with 32 nodes, the packs filled the shared disk to 97%. Each node took a quarter of what was free, and together that leaves a ninth. So a fifth of the disk no longer counts as free, as for the log's default limit. We then measured the factor on a simulated disk, with the mix of `bench/site.toml`: 4,000 keys of 2.4 kB, which is 9.6 MB, and 600 changes a second, half of them on 128 keys. These are the second 150 s of one run each, and the CPU time is noisy.
+
+| removed values may take | most on the disk, MB | writes, syncs and renames a second | read, kB/s | written, kB/s | CPU, ms/s |
+|---|--:|--:|--:|--:|--:|
+| 7 times the others | 74 | 13.5 | 17 | 1,027 | 3.9 |
+| 5 | 56 | 12.9 | 30 | 1,038 | 4.1 |
+| **3** | 38 | 12.3 | 84 | 1,092 | 3.7 |
+| 2 | 28 | 11.4 | 176 | 1,184 | 4.0 |
+| 1 | 19 | 13.0 | 465 | 1,473 | 4.6 |
+
+Three halves the room for no more syncs, and for 6% more bytes of packs. It has not been run at full size.
+
 **Lookups** were then the largest part, to our surprise: 26 µs a value, nearly all of it cache misses in trees. The saved values are now in a hash table, and an unsaved value carries its own hash and index. A table remembers where its busy rows lie. A subscriber no longer decodes each entry's stamp.
 
 ## Results
@@ -65,7 +77,7 @@ With [values of 32 KB on a slow disk](bugs/saving-state-stopped-a-node.md), on 2
 
 ## What it costs
 
-- While values are being replaced, packs may take twice the room of their values, and up to eight times as long as the excess is within 128 MiB.
+- While values are being replaced, packs may take twice the room of their values, and up to four times as long as the excess is within 128 MiB.
 - A value may be written although it is replaced within the second. That is at most 8 MiB a second, and only while the copies of distinct keys pass 1 MiB.
 - Values on their way to the disk may take 6 MiB of memory in place of 2.
 - Damage to a pack's index loses up to 512 values at the next start, which the node then fetches from its neighbours.

@@ -34,6 +34,7 @@ class SimDisk final : public Disk {
   Result<> remove(const std::string& name) override;
   Result<> sync_directory() override;
   std::optional<uint64_t> free_bytes() override;
+  std::optional<uint64_t> size_bytes() override { return size_bytes_; }
 
   // Lets this many more changes (writes, syncs, resizes, directory changes) through, and fails all
   // after them: the process died there. Follow it with crash() or revive().
@@ -46,6 +47,8 @@ class SimDisk final : public Disk {
   void crash();
   // Writes fail that would take the files past this many bytes in all.
   void set_capacity(std::optional<uint64_t> bytes) { capacity_ = bytes; }
+  // Of the file system, with what other programs have on it.
+  void set_size_bytes(uint64_t bytes) { size_bytes_ = bytes; }
 
   // From now on, sectors that the pool holds take no memory. It must outlive the disk.
   void share_sectors(const SectorPool& pool) { pool_ = &pool; }
@@ -102,6 +105,7 @@ class SimDisk final : public Disk {
   std::vector<Naming> unsynced_namings_;
   std::optional<uint64_t> changes_left_;
   std::optional<uint64_t> capacity_;
+  std::optional<uint64_t> size_bytes_;
   bool sync_fails_ = false;
   bool cold_ = false;
   uint64_t cold_reads_ = 0;

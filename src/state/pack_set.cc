@@ -13,10 +13,13 @@ constexpr uint64_t kCompactedBytes = 4 * MiB;
 constexpr size_t kCompactedPacks = 16;
 // Removed values may always take as much room as the others. They may take more within all of these
 // limits, since the longer a pack stays, the less of it has to be read and written again.
-constexpr int64_t kMostDeadPerLiveByte = 7;
+constexpr int64_t kMostDeadPerLiveByte = 3;
 constexpr int64_t kMostBytesPerValue = 64 * KiB;
 constexpr uint64_t kMostSpareDeadBytes = 128 * MiB;
 constexpr uint64_t kFreeBytesPerDeadByte = 4;
+// One part in this many of the disk does not count as free, or many nodes that share it would fill
+// it.
+constexpr uint64_t kSparedPartOfDisk = 5;
 // A name is brought up to date once its unlisted removals outnumber both this and the values left.
 constexpr uint32_t kFewRemovals = 16;
 // Values that lie closer together are read from the disk in one piece.
@@ -178,6 +181,10 @@ void PackSet::remove(Place place) {
   (pack.live_values == 0 ? empty_ : unrecorded_).insert(place.pack);
   if (++pack.unrecorded_values > std::max(pack.live_values, kFewRemovals))
     outdated_.insert(place.pack);
+}
+
+void PackSet::note_free_bytes(uint64_t bytes, uint64_t disk_bytes) {
+  free_bytes_ = bytes - std::min(bytes, disk_bytes / kSparedPartOfDisk);
 }
 
 bool PackSet::needs_compaction() const {

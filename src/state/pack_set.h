@@ -79,7 +79,7 @@ class PackSet {
   std::shared_ptr<File> file_of(Place place) const;
   void remove(Place place);
   // Removed values are allowed less room on a disk that has little.
-  void note_free_bytes(uint64_t bytes) { free_bytes_ = bytes; }
+  void note_free_bytes(uint64_t bytes, uint64_t disk_bytes);
 
   // Whether a start could still find a value that has been removed, leaving aside a job under way.
   bool has_unrecorded_removals() const { return !unrecorded_.empty() || has_work(false); }

@@ -396,7 +396,7 @@ std::optional<uint64_t> Shelf::finish_chore(std::unique_ptr<Commit> chore) {
     if (waiting != unsaved_.end() && waiting->second.bytes == value) note_written(label, {}, {});
   }
   packs_.finish_job(finished.packs, std::bind_front(&Shelf::note_written, this));
-  if (finished.free_bytes) packs_.note_free_bytes(*finished.free_bytes);
+  if (finished.free_bytes) packs_.note_free_bytes(*finished.free_bytes, disk_bytes_);
   has_level_mark_ |= finished.packs.bytes() > 0;
   for (const auto& [source, seq] : finished.checkpoints) {
     if (checkpoint_changes_.at(source) == seq) checkpoint_changes_.erase(source);

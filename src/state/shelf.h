@@ -108,6 +108,7 @@ class Shelf {
   void discard(const Label& label, PackSet::Place place);
 
   Disk& disk_;
+  uint64_t disk_bytes_ = disk_.size_bytes().value_or(0);
   PackSet packs_;
   std::function<void(Source, const Value&)> observer_;
   Checkpoints checkpoints_;

@@ -218,10 +218,10 @@ void expect_room_within(Site& site, size_t value_bytes, double times_live) {
   site.expect_delivered_state();
 }
 
-TEST(Packs, TakeAtMostEightTimesTheRoomOfTheirValuesAndNoMoreThanEachKeyIsAllowed) {
+TEST(Packs, TakeAtMostFourTimesTheRoomOfTheirValuesAndNoMoreThanEachKeyIsAllowed) {
   for (const size_t value_bytes : {size_t{1000}, 30 * KiB}) {
     Site site;
-    expect_room_within(site, value_bytes, 8);
+    expect_room_within(site, value_bytes, 4);
   }
 }
 
@@ -232,12 +232,23 @@ TEST(Packs, TakeAtMostTwiceTheRoomOfTheirValuesOnASmallDisk) {
   expect_room_within(site, 8000, 2);
 }
 
+TEST(Packs, TakeAtMostTwiceTheRoomOfTheirValuesOnceOnlyAFifthOfTheDiskIsFree) {
+  Site site;
+  site.node.disk.set_capacity(1000 * MiB);
+  site.node.disk.set_size_bytes(5000 * MiB);
+  site.node.open();
+  expect_room_within(site, 8000, 2);
+}
+
 TEST(Packs, GiveAStartAndACompactionLittleToReadBesideTheirValues) {
   constexpr size_t kBytes = 4000;
   Site site;
   site.put_keys(2000, 2150, kBytes);
   uint64_t before = site.node.disk.bytes_read();
-  for (int round = 0; round < 30 || site.bytes_of_files() < 5 * MiB; ++round) {
+  const auto is_mostly_waste = [&] {
+    return site.bytes_of_files() > 3 * site.node.table().rows().size() * kBytes;
+  };
+  for (int round = 0; round < 30 || !is_mostly_waste(); ++round) {
     ASSERT_LT(round, 60);
     site.put_keys(round, round + 1, kBytes);
     site.put_keys(1000, 1100, kBytes);
@@ -246,7 +257,7 @@ TEST(Packs, GiveAStartAndACompactionLittleToReadBesideTheirValues) {
   EXPECT_LT(site.node.disk.bytes_read() - before, site.sent.size() * kBytes / 20);
   site.outlast_retention();
   const size_t live_bytes = site.node.table().rows().size() * kBytes;
-  ASSERT_GT(site.bytes_of_files(), 4 * live_bytes);
+  ASSERT_TRUE(is_mostly_waste());
   Shelf shelf(site.node.disk);
   before = site.node.disk.bytes_read();
   ASSERT_TRUE(shelf.open([](const Shelf::Label&, const Value*) {}));
