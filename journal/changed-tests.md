@@ -603,3 +603,4 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - Two tests in `test_deletions_after_a_fence.py` demanded a doubt in place of a clean controller's deletion. They now demand that deletion, and the doubt for a key that only the attacker or the takeover has removed.
 - `passes_a_stream` counts the orders that a controller lacks. It leaves out those that have lent their room, which were evicted before and so were not counted either.
 - Packs may now take four times the room of their values, and their test demands that in place of eight. `GiveAStartAndACompactionLittleToReadBesideTheirValues` set out from packs of over four times, which can no longer arise, and now from over three. Its limits on reading are the same.
+- The suite `handovers` approved up to 32 keys in one command and sent them apart, which is now refused. It approves those one at a time, and sends the same writes.

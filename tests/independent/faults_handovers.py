@@ -190,8 +190,11 @@ class HandoverFaults(NetworkFaults):
         values = [b"%d %b" % (number, hashlib.shake_128(b"%d" % number).digest(size)) for number in numbers]
         approvals = [""] * len(names)
         if topic != PLAIN:
-            text = toruscast.approve(topic, dict(zip(names, values)), cluster="independent",
-                                     secret=self.cluster.folder / "approvers/only")
+            pairs = list(zip(names, values))
+            # Up to 32 keys in one command are a transaction, and these are sent one by one.
+            text = "".join(toruscast.approve(topic, dict(batch), cluster="independent",
+                                             secret=self.cluster.folder / "approvers/only")
+                           for batch in ([pairs] if len(pairs) > 32 else [[pair] for pair in pairs]))
             approvals = [line for line in text.splitlines() if not line.startswith("#")]
         return [Write(topic, *fields) for fields in zip(names, numbers, values, approvals, strict=True)]
 
