@@ -313,6 +313,7 @@ void BlobStore::set_phase(const BlobId& id, Blob::Phase phase) {
   blob.phase = phase;
   blob.is_suspect = blob.is_left_over = false;
   if (phase >= Blob::kAllocated) blob.refusal.clear();
+  if (phase == Blob::kStored) blob.refused_since.reset();
   if (phase == Blob::kStored) {
     blob.used_at = now_;
     // Its readers have had their time, and a retry of the failed publish must not wait for more.
@@ -337,6 +338,7 @@ void BlobStore::discard(BlobId id) {
 void BlobStore::refuse(const BlobId& id, std::string reason, bool is_disk_full) {
   blobs_.at(id).is_disk_full = is_disk_full || says_lack_of_room(reason);
   blobs_.at(id).refusal = std::move(reason);
+  if (!blobs_.at(id).refused_since) blobs_.at(id).refused_since = now_;
   ++version_;
   discard(id);
 }
@@ -390,6 +392,13 @@ void BlobStore::forget(BlobId id, Rival rival) {
 
 bool BlobStore::is_young(const Blob& blob) const {
   return blob.phase == Blob::kStored && now_ < blob.young_until;
+}
+
+// A gap is final for its reader. But one value that never fits must not hold up its source for
+// good.
+bool BlobStore::may_soon_have_room(const Blob& blob) const {
+  constexpr Duration kRoomPatience = kLeastRetention + 10s;
+  return !blob.was_displaced && now_ < blob.refused_since.value_or(now_) + kRoomPatience;
 }
 
 bool BlobStore::evict_next(Rival rival) {

@@ -105,6 +105,7 @@ struct Blob {
   std::string refusal;
   // The refusal says nothing of this blob, since the disk has room for none. Readers wait for it.
   bool is_disk_full = false;
+  std::optional<Time> refused_since;  // its first refusal since it was last stored
 
   void keep_until(Time time) { young_until = owed_until = time; }
   bool is_named() const { return last_seq > Seq(); }
@@ -182,6 +183,8 @@ class BlobStore {
   // Whether it is stored, and its readers have not had their time, which passes only while the node
   // runs. No lack of room deletes such a blob, since all disks may be running low together.
   bool is_young(const Blob& blob) const;
+  // Whether readers should still wait for a blob that has a refusal.
+  bool may_soon_have_room(const Blob& blob) const;
 
   // Call it at least once a second.
   void step(Time now);

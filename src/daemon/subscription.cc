@@ -217,6 +217,7 @@ bool Subscription::queue_delivery(Position& position, const Entry& entry, Stored
                           : ValueAvailability{ValueAvailability::kMissing, kNeedsNewerClient};
     if (kind == ValueAvailability::kMissing)
       pass_gap(position, position.next + 1, log_feed, batch, /*is_of_earlier_epoch=*/false, reason);
+    awaits_verdict_ |= kind == ValueAvailability::kComing;  // The node may run out of patience.
     if (kind != ValueAvailability::kHere) return kind == ValueAvailability::kMissing;
   }
   if (has(kProgress)) batch.queue(progress_of(position, log_feed));

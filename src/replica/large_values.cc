@@ -97,7 +97,8 @@ read::ValueAvailability LargeValues::find_value(const Entry& entry, Seq seq, con
     blob = store_.find(id);
   }
   if (!blob || !blob->is_named()) return {kMissing, kNotKept};
-  if (!blob->refusal.empty() && !blob->is_disk_full) return {kMissing, blob->refusal};
+  if (!blob->refusal.empty() && !blob->is_disk_full && !store_.may_soon_have_room(*blob))
+    return {kMissing, blob->refusal};
   return {blob->phase == blobs::Blob::kStored ? kHere : kComing};
 }
 

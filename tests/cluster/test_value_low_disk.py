@@ -10,7 +10,7 @@ from pathlib import Path
 
 from faults import configure
 from harness import BIN, PATIENCE_S, message_line, wait_until
-from test_large_values import MIB, ValueCluster, sha256
+from test_large_values import MIB, ValueCluster, sha256, toruscast
 
 LEAST_RETENTION_S = 20
 KEYS, BATCH = 1088, 16
@@ -48,7 +48,8 @@ class StateBesideANewOrder(ValueCluster):
 
 
 class OtherFilesBesideAnOrder(ValueCluster):
-    def test_the_order_is_fetched_again_after_a_restart(self):
+    def begin_on_a_small_disk(self):
+        """Returns the disk, and a function that starts the daemon on it."""
         node, mount = self.far, self.far.folder / "small"
         mount.mkdir()
         holder = self.enterContext(subprocess.Popen(
@@ -67,6 +68,32 @@ class OtherFilesBesideAnOrder(ValueCluster):
         node.stop(signal.SIGTERM)
         configure(node, data_dir=str(mount / "data"), allow_volatile_log=True, log={"retain_bytes": 16 * MIB})
         start()
+        return disk, start
+
+    def refuse_an_order(self):
+        disk, _ = self.begin_on_a_small_disk()
+        gaps = []
+        subscriber = self.enterContext(toruscast.Subscriber(self.far.socket, on_gap=gaps.append))
+        with open(disk / "other", "wb") as other:
+            os.posix_fallocate(other.fileno(), 0, shutil.disk_usage(disk).free - 30 * MIB)
+        self.controller.publish(os.urandom(40 * MIB))
+        self.controller.publish(b"next")
+        wait_until(lambda: b"no room" in self.far.try_command("check").stdout, "the node has refused the value")
+        return disk, subscriber, gaps
+
+    def test_a_subscriber_waits_through_a_short_lack_of_room(self):
+        disk, subscriber, gaps = self.refuse_an_order()
+        self.assertIsNone(subscriber.next(1))
+        (disk / "other").unlink()
+        self.assertEqual((subscriber.next(PATIENCE_S).size, gaps), (40 * MIB, []))
+
+    def test_but_not_for_good(self):
+        _, subscriber, gaps = self.refuse_an_order()
+        self.assertEqual((subscriber.next(PATIENCE_S).data, gaps), (b"next", [(0, 1, 1)]))
+
+    def test_the_order_is_fetched_again_after_a_restart(self):
+        node = self.far
+        disk, start = self.begin_on_a_small_disk()
         order = os.urandom(24 * MIB)
         self.controller.publish(order, "--wait", "all", "--timeout", PATIENCE_S)
         with open(disk / "other", "wb") as other:
