@@ -113,6 +113,7 @@ class WithoutAQuorum(ClusterTest):
         job = {f"SLURM_JOB_{name}": "1" for name in ("ID", "NODELIST", "RESTART_COUNT", "UID", "PARTITION")}
         (self.dir / "sinfo").write_text("#!/bin/sh\necho allocated\n")  # the hook asks whether its nodes are up
         (self.dir / "sinfo").chmod(0o755)
+        (self.dir / "submit-time").symlink_to("/bin/true")
         hook = hook.replace("PATH=", f"PATH={self.dir}:{BIN}:")
         for node, status in ((self.controller, 0), (self.neighbour, 1)):
             done = subprocess.run(["/bin/sh", "-c", hook], capture_output=True,

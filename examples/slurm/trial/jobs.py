@@ -18,7 +18,9 @@ def run_checked(hosts: list[str]) -> None:
     show = 'echo "$SLURMD_NODENAME $SLURM_JOB_ID" $(cat /run/toruscast-slurm/$SLURM_JOB_ID)'
     lines = output("srun", "--chdir=/", f"--nodelist={','.join(hosts)}", "sh", "-fc", show).splitlines()
     job, folded = lines[0].split()[1], output("scontrol", "show", "hostlist", ",".join(hosts))
-    order = f"job={job} leader={job} restarts=0 uid=0 partition=all nodes={folded}"
+    submitted = output("env", "SLURM_TIME_FORMAT=%s", "squeue", "--states=all", "--noheader", f"--jobs={job}",
+                       "--format=%V")
+    order = f"job={job} leader={job} restarts=0 submitted={submitted} uid=0 partition=all nodes={folded}"
     if sorted(lines) != [f"{host} {job} {order}" for host in hosts]:
         raise RuntimeError(f"job {job} on {folded} found these orders: {lines}")
 
