@@ -129,6 +129,9 @@ KnownMessage find_known(MessageName name, bool needs_transaction, const Parts& p
             .key_text = known.key_text,
             .replaced_at = last};
   }
+  if (const auto topic = store.find_old_success(source, seq);
+      topic && !may_have_been_state(name, *topic, parts))
+    return {KnownMessage::kOrder, *topic};
   if (store.may_be_in_hand(source, seq)) return {KnownMessage::kInHand};
   // The log waits at a hole that it is filling, and so does the table after a gap.
   const bool may_come = (!next.entry && !parts.log.lacks_all_from(cursor)) ||

@@ -59,7 +59,7 @@ std::optional<NodeResult> ResultStore::History::implied_result(const Order& orde
 
 // A program that gives no marks is taken to hold only what it is running.
 bool ResultStore::Applier::is_past(Source source, Seq seq) const {
-  if (!gives_order_marks) return is_connected && has_spoken;
+  if (!gives_order_marks) return has_left || (is_connected && has_spoken);
   const auto history = histories.find(source);
   return history != histories.end() && history->second.orders.has_passed(seq);
 }
@@ -68,10 +68,11 @@ bool ResultStore::Applier::is_past(Source source, Seq seq) const {
 std::optional<ResultStore::OrderStatus> ResultStore::Applier::reported_status_of(
     const Order& order) const {
   const Finished* finished = find({order.source, {order.seq}});
-  if (!finished) {
-    if (!running.contains({order.source, {order.seq}})) return std::nullopt;
+  // A value is tried again for as long as it fails, and its failure must show meanwhile.
+  const bool is_open = !finished || (finished->will_retry && !order.is_state);
+  if (is_open && running.contains({order.source, {order.seq}}))
     return OrderStatus{{Outcome::kRunning}, /*is_pending=*/true};
-  }
+  if (!finished) return std::nullopt;
   const History& history = histories.at(order.source);
   // Once the node has forgotten a deletion, its retry comes under another seq.
   const auto is_its_retry = [&](const auto& each) {
@@ -157,7 +158,8 @@ NodeResult ResultStore::result_of(const Order& order) const {
 
 // Nothing if the topic's appliers take only other keys. `key` is null if only its hash is known.
 std::optional<ResultStore::OrderStatus> ResultStore::status_of(const Order& order,
-                                                               const std::string* key) const {
+                                                               const std::string* key,
+                                                               bool takes_old_successes) const {
   const bool is_unanimous = std::ranges::any_of(appliers_of(order.topic), [&](const auto& each) {
     const Finished* finished = each.second.find({order.source, {order.seq}});
     return finished && finished->is_unanimous;
@@ -171,6 +173,10 @@ std::optional<ResultStore::OrderStatus> ResultStore::status_of(const Order& orde
   for (const auto& [name, applier] : appliers_of(order.topic)) {
     if (auto reported = applier.reported_status_of(order)) {
       keep_severest(worst, std::move(*reported));
+      continue;
+    }
+    if (takes_old_successes && applier.has_old_success(order.source, order.seq)) {
+      keep_severest(worst, OrderStatus{{Outcome::kSucceeded}});
       continue;
     }
     if (applier.leaves_out(order.key, key)) {

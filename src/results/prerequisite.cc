@@ -51,6 +51,13 @@ std::optional<Order> ResultStore::find_message(Source source, Seq seq) const {
   return std::nullopt;
 }
 
+std::optional<std::string> ResultStore::find_old_success(Source source, Seq seq) const {
+  for (const auto& [name, applier] : appliers_) {
+    if (applier.has_old_success(source, seq)) return name.topic;
+  }
+  return std::nullopt;
+}
+
 Seq ResultStore::last_with_key_of(const Order& message) const {
   Seq last = message.seq;
   for (const auto& [name, applier] : appliers_) {
@@ -73,8 +80,8 @@ bool ResultStore::may_be_in_hand(Source source, Seq seq) const {
 }
 
 WaitStatus ResultStore::wait_status_of(const Order& order) const {
-  const std::optional<OrderStatus> status =
-      status_of(order, order.keys.empty() ? nullptr : order.keys.data());
+  const std::optional<OrderStatus> status = status_of(
+      order, order.keys.empty() ? nullptr : order.keys.data(), /*takes_old_successes=*/true);
   if (!status || status->stopped || appliers_of(order.topic).empty())
     return wait_status_of_untaken(status ? status->stopped : nullptr, /*is_left_out=*/!status);
   switch (status->result.outcome) {

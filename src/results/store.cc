@@ -19,7 +19,12 @@ constexpr uint8_t kDeletionsRecord = 3;  // a result whose report `covers_deleti
 // These come last in their batch. Release 0.3.0 ends a batch at a kind that it does not know, and
 // goes on with the next, so it loses nothing else.
 constexpr uint8_t kIncidentsRecord = 4;
-constexpr uint8_t kFilterRecord = 5;  // after those, for release 0.4.0
+constexpr uint8_t kFilterRecord = 5;        // after those, for release 0.4.0
+constexpr uint8_t kMarksRecord = 6;         // and these after that
+constexpr uint8_t kOldSuccessesRecord = 7;  // only in a snapshot, since the results imply it
+
+// Of the orders that a program held when it left. Its saved marks say nothing of the later ones.
+constexpr size_t kMaxSavedHeld = 32;
 
 // The exit code that the libraries call kInterrupted.
 constexpr int16_t kInterruptedCode = INT16_MIN;
@@ -68,9 +73,12 @@ std::string_view to_string(State state) {
   return kNames[static_cast<size_t>(state)];
 }
 
-// The results, and while they are written a snapshot of them and its aligned copy.
+// The results, and while they are written a snapshot of them and its aligned copy. A result with
+// the longest error takes under three quarters as much there.
 size_t ResultStore::most_bytes(size_t sources) {
-  return 3 * kMaxResultBytes + kMaxUnsavedBytes + kLatestReports * sizeof(MessageId) +
+  const size_t saved_marks = kMaxSavedHeld * sizeof(Seq) + sources * 2 * sizeof(Seq);
+  return kMaxResultBytes + 2 * (kMaxResultBytes / 4 * 3) + 3 * kMaxOldSuccessBytes +
+         2 * kMaxAppliers * saved_marks + kMaxUnsavedBytes + kLatestReports * sizeof(MessageId) +
          (kMaxRunning + kMaxFailing) * kMapNodeBytes + kMaxHeld * sizeof(Seq) +
          kMaxAppliers *
              (sizeof(Applier) + 3 * KeyFilter::kMostBytes + 2 * kMaxApplierNameBytes +
@@ -89,6 +97,12 @@ void ResultStore::start(const std::function<Seq(Source)>& delivered, Time now) {
         ++version_;
       }
       if (history.joined_after > last || history.forgotten > last) ++version_;
+      history.old_successes.erase_after(last);
+      if (history.orders.last > last) {
+        std::erase_if(history.orders.seqs, [last](Seq seq) { return seq > last; });
+        history.orders.last = last;
+        ++version_;
+      }
       if (applier.incidents.drop_after(source, last)) ++version_;
       history.joined_after = std::min(history.joined_after, last);
       history.forgotten = std::min(history.forgotten, last);
@@ -248,8 +262,10 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
   const bool was_running = applier.running.erase(message) > 0;
   const Finished* earlier = applier.find(message);
   if (report.result.exit_code == kInterruptedCode && !report.will_retry) {
-    // The program may have died after it had reported a success, and before it had saved that.
-    if (!was_running && earlier && earlier->result.outcome == Outcome::kSucceeded) return;
+    // The program may have died after it had reported the end, and before it had saved that.
+    if (!was_running && earlier && !earlier->will_retry &&
+        earlier->result.exit_code != kInterruptedCode)
+      return;
     applier.incidents.interruption = {report.source, report.seq, wall_time_at(now)};
     applier.has_unsaved_incidents = true;
   }
@@ -294,6 +310,7 @@ bool ResultStore::is_unanimous(const ApplierName& name, const Report& report) co
     if (each.first == name) return true;
     const Finished* finished = each.second.find(id_of(report));
     if (finished) return finished->result.outcome == Outcome::kSucceeded;
+    if (each.second.has_old_success(report.source, report.seq)) return true;
     // One that has left owes no result, but it may have given one that has been dropped.
     const auto history = each.second.histories.find(report.source);
     const bool may_be_dropped =
@@ -353,6 +370,7 @@ void ResultStore::put(Applier& applier, Report report) {
   if (const auto old = history.results.find(id); old != history.results.end()) {
     erase(applier, history, old);
   }
+  if (report.seq <= history.forgotten) history.old_successes.erase(report.seq);
   applier.result_bytes += bytes_of(report.result);
   if (report.result.outcome != Outcome::kSucceeded) note_dissent(id_of(report));
   history.results[id] = {.key = report.key,
@@ -397,8 +415,34 @@ void ResultStore::make_room_for_results() {
     // The order may have ended since the last mark.
     if (!oldest->second.will_retry && history.orders.holds(oldest->first.seq))
       std::erase(history.orders.seqs, oldest->first.seq);
+    const size_t bytes_before = history.old_successes.bytes();
+    if (oldest->second.result.outcome == Outcome::kSucceeded &&
+        oldest->first.deleted_key == KeyHash())
+      history.old_successes.insert(oldest->first.seq);
     erase(*largest, history, oldest);
+    if (history.old_successes.bytes() > bytes_before) make_room_for_old_successes();
   }
+}
+
+void ResultStore::make_room_for_old_successes() {
+  while (true) {
+    size_t total = 0;
+    SeqSet* largest = nullptr;
+    for (Applier& applier : appliers_ | std::views::values) {
+      for (History& history : applier.histories | std::views::values) {
+        total += history.old_successes.bytes();
+        if (!largest || history.old_successes.bytes() > largest->bytes())
+          largest = &history.old_successes;
+      }
+    }
+    if (total <= kMaxOldSuccessBytes) return;
+    largest->drop_lowest();
+  }
+}
+
+bool ResultStore::Applier::has_old_success(Source source, Seq seq) const {
+  const auto history = histories.find(source);
+  return history != histories.end() && history->second.old_successes.contains(seq);
 }
 
 void ResultStore::disconnect(const ApplierName& name, Departure departure, Time now) {
@@ -408,7 +452,7 @@ void ResultStore::disconnect(const ApplierName& name, Departure departure, Time 
   applier.running.clear();
   applier.overdue.clear();
   if (departure == Departure::kDied) return;
-  applier.has_left = true;
+  applier.has_left = applier.has_unsaved_marks = true;
   if (departure == Departure::kStopped) {
     applier.has_unsaved_filter = true;
     applier.stop_is_lasting_at = now + kStopIsLastingAfter;
@@ -586,6 +630,70 @@ bool ResultStore::replay_filter(Reader& in) {
   return true;
 }
 
+// A program that has left cannot tell the next daemon which orders it is past.
+void ResultStore::write_marks(Bytes& out, const ApplierName& name, const Applier& applier) {
+  if (!applier.gives_order_marks || !(applier.has_left || applier.stopped_in_boot)) return;
+  Writer write(out);
+  write(kMarksRecord, std::string_view(name.topic), std::string_view(name.name),
+        static_cast<uint32_t>(applier.histories.size()));
+  size_t room = kMaxSavedHeld;
+  for (const auto& [source, history] : applier.histories) {
+    HeldOrdersNote mark = history.orders;
+    mark.shorten(room);
+    room -= mark.seqs.size();
+    write(source, mark.last, mark.seqs);
+  }
+}
+
+bool ResultStore::replay_marks(Reader& in) {
+  ApplierName name;
+  uint32_t count = 0;
+  in(name.topic, name.name, count);
+  const auto applier = appliers_.find(name);
+  if (!in.ok() || applier == appliers_.end()) return false;
+  applier->second.gives_order_marks = true;
+  for (; count > 0; --count) {
+    Source source;
+    HeldOrdersNote mark;
+    in(source, mark.last, mark.seqs);
+    const auto history = applier->second.histories.find(source);
+    if (!in.ok() || mark.seqs.size() > kMaxSavedHeld || !std::ranges::is_sorted(mark.seqs))
+      return false;
+    if (history != applier->second.histories.end()) history->second.orders = std::move(mark);
+  }
+  return true;
+}
+
+void ResultStore::write_old_successes(Bytes& out, const ApplierName& name, const Applier& applier) {
+  const auto has_any = [](const auto& each) { return !each.second.old_successes.empty(); };
+  const auto count = static_cast<uint32_t>(std::ranges::count_if(applier.histories, has_any));
+  if (count == 0) return;
+  Writer write(out);
+  write(kOldSuccessesRecord, std::string_view(name.topic), std::string_view(name.name), count);
+  for (const auto& [source, history] : applier.histories | std::views::filter(has_any)) {
+    write(source);
+    history.old_successes.write(write);
+  }
+}
+
+bool ResultStore::replay_old_successes(Reader& in) {
+  ApplierName name;
+  uint32_t count = 0;
+  in(name.topic, name.name, count);
+  const auto applier = appliers_.find(name);
+  if (!in.ok() || applier == appliers_.end()) return false;
+  for (; count > 0; --count) {
+    Source source;
+    in(source);
+    std::optional<SeqSet> seqs = SeqSet::read(in);
+    const auto history = applier->second.histories.find(source);
+    if (!seqs || history == applier->second.histories.end()) return false;
+    history->second.old_successes = *std::move(seqs);
+    make_room_for_old_successes();
+  }
+  return true;
+}
+
 void ResultStore::note_applier(const ApplierName& name) {
   Bytes record;
   last_written_ = &appliers_.at(name);
@@ -608,6 +716,10 @@ std::optional<Bytes> ResultStore::take_records() {
   for (auto& [name, applier] : appliers_) {
     if (std::exchange(applier.has_unsaved_filter, false) && records_)
       write_filter(*records_, name, applier);
+  }
+  for (auto& [name, applier] : appliers_) {
+    if (std::exchange(applier.has_unsaved_marks, false) && records_)
+      write_marks(*records_, name, applier);
   }
   return std::exchange(records_, Bytes());
 }
@@ -648,6 +760,10 @@ Bytes ResultStore::snapshot() const {
   for (const auto& [name, applier] : appliers_) {
     if (applier.is_filter_known) write_filter(out, name, applier);
   }
+  for (const auto& [name, applier] : appliers_) {
+    write_marks(out, name, applier);
+    write_old_successes(out, name, applier);
+  }
   return out;
 }
 
@@ -658,6 +774,8 @@ void ResultStore::replay(ByteSpan records) {
     in(kind);
     if (kind == kIncidentsRecord && replay_incidents(in)) continue;
     if (kind == kFilterRecord && replay_filter(in)) continue;
+    if (kind == kMarksRecord && replay_marks(in)) continue;
+    if (kind == kOldSuccessesRecord && replay_old_successes(in)) continue;
     if (kind == kApplierRecord && (applier = replay_applier(in))) continue;
     std::optional<Report> report = read_result(kind, in);
     if (!report || !applier) return;

@@ -9,6 +9,7 @@
 #include "results/order.h"
 #include "results/prerequisite.h"
 #include "results/record_store.h"
+#include "results/seq_set.h"
 #include "wire/codec.h"
 #include "wire/held_orders.h"
 #include "wire/key_filter.h"
@@ -71,6 +72,8 @@ class ResultStore final : public RecordStore {
   // So many of those places are kept for root and the daemon's own user.
   static constexpr size_t kReservedAppliers = 16;
   static constexpr size_t kMaxResultBytes = 512 * KiB;
+  // For the seqs of the successes that those had no more room for.
+  static constexpr size_t kMaxOldSuccessBytes = 64 * KiB;
   static constexpr size_t kMaxUnsavedBytes = 64 * KiB;
   // These three count the messages of all appliers together. Beyond the first two, a message is
   // tracked only if its applier would otherwise look well.
@@ -147,11 +150,13 @@ class ResultStore final : public RecordStore {
   NodeResult result_of(const Order& order) const;
   // Whether an answer on that topic may need the keys themselves.
   bool has_prefixes(const std::string& topic) const;
-  // Whether an order that waits for that message may run. These five are in prerequisite.cc.
+  // Whether an order that waits for that message may run. These six are in prerequisite.cc.
   WaitStatus wait_status_of(const AwaitedValue& value) const;
   WaitStatus wait_status_of(const Order& order) const;
   // The topic and the key of a message that has a result here, or is running.
   std::optional<Order> find_message(Source source, Seq seq) const;
+  // The topic of a message of which only the seq is left, among the successes.
+  std::optional<std::string> find_old_success(Source source, Seq seq) const;
   // The latest message with the same source, topic and key that has a result here.
   Seq last_with_key_of(const Order& message) const;
   // Whether a program may have read that order, and have yet to begin it.
@@ -205,8 +210,9 @@ class ResultStore final : public RecordStore {
     // The highest seq whose result has been dropped for room. A lower one may yet have to run.
     Seq forgotten;
     std::map<ResultId, Finished> results;
+    SeqSet old_successes;  // among those that were dropped, for the orders that wait for them
     uint64_t arrivals = 0;
-    // These two do not outlast the daemon.
+    // These two do not outlast the daemon, but for the `orders` of a program that has left.
     std::optional<PassedValues> passed;
     HeldOrdersNote orders;
 
@@ -239,6 +245,7 @@ class ResultStore final : public RecordStore {
     MessageId last_finished;
     bool has_unsaved_incidents = false;
     bool has_unsaved_filter = false;
+    bool has_unsaved_marks = false;
     size_t failures_in_a_row = 0;
     uint64_t succeeded = 0;
     uint64_t failed = 0;
@@ -247,6 +254,7 @@ class ResultStore final : public RecordStore {
     bool leaves_out(KeyHash hash, const std::string* key) const;
     bool certainly_takes(KeyHash hash, const std::string* key) const;
     bool is_past(Source source, Seq seq) const;
+    bool has_old_success(Source source, Seq seq) const;
     void note_run(uint64_t new_run);
     const Finished* find(MessageId message) const;
     std::optional<WaitStatus> wait_status_of(const AwaitedValue& value) const;
@@ -265,6 +273,10 @@ class ResultStore final : public RecordStore {
   bool replay_incidents(Reader& in);
   void write_filter(Bytes& out, const ApplierName& name, const Applier& applier) const;
   bool replay_filter(Reader& in);
+  static void write_marks(Bytes& out, const ApplierName& name, const Applier& applier);
+  bool replay_marks(Reader& in);
+  static void write_old_successes(Bytes& out, const ApplierName& name, const Applier& applier);
+  bool replay_old_successes(Reader& in);
   void restore_stops(Time now);
   WallTime wall_time_at(Time now) const { return clock_zero_ + (now - Time()); }
   void note_applier(const ApplierName& name);
@@ -275,8 +287,10 @@ class ResultStore final : public RecordStore {
   void note_dissent(MessageId message);
   void erase(Applier& applier, History& history, std::map<ResultId, Finished>::iterator result);
   void make_room_for_results();
+  void make_room_for_old_successes();
   bool make_room_for_applier();
-  std::optional<OrderStatus> status_of(const Order& order, const std::string* key) const;
+  std::optional<OrderStatus> status_of(const Order& order, const std::string* key,
+                                       bool takes_old_successes = false) const;
   auto appliers_of(const std::string& topic) const {
     return std::ranges::subrange(appliers_.lower_bound({topic}),
                                  appliers_.lower_bound({topic + '\0'}));

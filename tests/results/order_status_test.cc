@@ -71,9 +71,89 @@ TEST_F(OrderStatus, AHeldOrderIsPendingAfterAnyNumberOfLaterOnes) {
   EXPECT_EQ(outcome(1), kNotBegun);
   EXPECT_EQ(verdict(1), kWaits);
   EXPECT_EQ(outcome(2), kForgotten);
-  EXPECT_EQ(verdict(2), kUnmet);
+  EXPECT_EQ(verdict(2), kRuns);
+  EXPECT_EQ(verdict(3), kUnmet);
   report(kFirst, 1, kSucceeded);
   EXPECT_EQ(verdict(1), kRuns);
+}
+
+TEST_F(OrderStatus, ASuccessOutlastsItsResultAndNothingElseCountsAsOne) {
+  connect(kFirst);
+  connect(kSecond);
+  for (const ApplierName& name : {kFirst, kSecond}) {
+    for (const uint64_t seq : {1, 3, 4, 6}) report(name, seq, kSucceeded);
+    report(name, 2, name == kFirst ? kSucceeded : kFailed);
+    flood(name);
+  }
+  report(kSecond, 4, kFailed);  // It has been run again.
+  flood(kSecond);
+  restart_daemon();
+  store->start([](Source) { return Seq(5); }, now);
+  for (const ApplierName& name : {kFirst, kSecond}) {
+    connect(name);
+    mark(name, "holds 6");
+  }
+  for (uint64_t seq = 1; seq <= 6; ++seq)
+    EXPECT_EQ(verdict(seq), seq == 1 || seq == 3 ? kRuns : kUnmet) << seq;
+  EXPECT_EQ(store->find_old_success(Source(), Seq(1)), "launch");
+}
+
+TEST_F(OrderStatus, OldSuccessesAreBoundedAndTheNewestStay) {
+  store->set_most_result_bytes(4 * KiB);
+  connect(kFirst);
+  constexpr uint64_t kApart = uint64_t{1} << 48;
+  for (uint64_t count = 1; count <= 8000; ++count) report(kFirst, count * kApart, kSucceeded);
+  EXPECT_FALSE(store->find_old_success(Source(), Seq(kApart)));
+  EXPECT_EQ(verdict(4000 * kApart), kRuns);
+  EXPECT_LT(store->snapshot().size(), ResultStore::kMaxOldSuccessBytes);
+}
+
+TEST_F(OrderStatus, AProgramThatHasLeftIsPastTheSameOrdersAfterARestart) {
+  for (const auto departure : {kStopped, kLeftForGood}) {
+    store.emplace().set_boot_id(7, now);
+    connect(kFirst);
+    report(kFirst, 2, kFailed);
+    flood(kFirst);
+    mark(kFirst, "holds 6000 1");
+    store->take_records();
+    const Bytes file = store->snapshot();
+    store->disconnect(kFirst, departure, now);
+    const Bytes batch = store->take_records().value_or(Bytes());
+    store.emplace().replay(file);
+    store->replay(batch);
+    for (int restarts = 0; restarts < 2; ++restarts) {
+      store->set_boot_id(7, now);
+      EXPECT_EQ(verdict(1), kWaits);
+      EXPECT_EQ(verdict(2), kUnmet);
+      restart_daemon();
+    }
+  }
+}
+
+TEST_F(OrderStatus, OneWithoutMarksIsPastAllOnceItHasLeft) {
+  connect(kFirst);
+  flood(kFirst);
+  store->disconnect(kFirst, kLeftForGood, now);
+  EXPECT_EQ(verdict(1), kUnmet);
+}
+
+TEST_F(OrderStatus, TheNextTryOfAFailedOrderShowsAsRunning) {
+  connect(kFirst);
+  report(kFirst, 1, kFailed, "", /*will_retry=*/true);
+  report(kFirst, 1, kRunning);
+  EXPECT_EQ(outcome(1), kRunning);
+}
+
+TEST_F(OrderStatus, AnOrderThatHasEndedDoesNotBecomeInterrupted) {
+  connect(kFirst);
+  report(kFirst, 1, kFailed);
+  report(kFirst, 2, kExpired);
+  store->disconnect(kFirst, kDied, now);
+  connect(kFirst, /*run=*/2);
+  for (const uint64_t seq : {1, 2})
+    store->report(kFirst, {.seq = Seq(seq), .result = {kFailed, INT16_MIN}}, now);
+  EXPECT_EQ(store->result_of(order(1, "")).exit_code, 127);
+  EXPECT_EQ(outcome(2), kExpired);
 }
 
 TEST_F(OrderStatus, AProgramWithoutMarksIsJudgedOnceItHasSaidWhatItRuns) {

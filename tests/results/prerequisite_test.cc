@@ -111,15 +111,22 @@ TEST_F(AwaitedTable, ASuccessOutlastsTheDaemonButNotAReboot) {
   EXPECT_EQ(store->result_of({Source(0), Seq(7), "routes"}).outcome, kSucceeded);
 }
 
-TEST_F(AwaitedTable, EveryProgramMustHaveItButOneThatHasStopped) {
+class AwaitedTableAfterADeparture : public AwaitedTable,
+                                    public testing::WithParamInterface<ResultStore::Departure> {};
+INSTANTIATE_TEST_SUITE_P(OnPurpose, AwaitedTableAfterADeparture,
+                         testing::Values(kStopped, kLeftForGood));
+
+TEST_P(AwaitedTableAfterADeparture, EveryProgramMustHaveItButOneThatHasStopped) {
+  store->set_boot_id(1, now);
   connect();
   connect(kMirror);
   report(7, kSucceeded);
   EXPECT_THAT(reason(), HasSubstr("/mirror has not installed it"));
-  store->disconnect(kMirror, kLeftForGood, now);
-  store->disconnect(kRoutes, kLeftForGood, now);
+  store->disconnect(kMirror, GetParam(), now);
+  store->disconnect(kRoutes, GetParam(), now);
   EXPECT_EQ(verdict(), kApplied);
   restart_daemon();
+  store->set_boot_id(1, now);
   EXPECT_THAT(reason(), HasSubstr("has stopped"));
 }
 
@@ -192,11 +199,11 @@ TEST_F(AwaitedTable, AKeyThatIsKnownByItsHashNeedsAResultAndEveryOtherMark) {
   EXPECT_EQ(verdict(), kUnmet);
 }
 
-TEST_F(AwaitedTable, AProgramThatTakesOtherKeysDoesNotVouchForIt) {
+TEST_P(AwaitedTableAfterADeparture, AProgramThatTakesOtherKeysDoesNotVouchForIt) {
   ASSERT_TRUE(store->connect(kRoutes, {.only = {.keys = {"other"}}}, now));
   connect(kMirror);
   store->note_passed(kRoutes, Source(0), {Seq(7)});
-  store->disconnect(kMirror, kLeftForGood, now);
+  store->disconnect(kMirror, GetParam(), now);
   EXPECT_EQ(verdict(), kWaits);
   store->forget(kMirror.name);
   EXPECT_EQ(verdict(), kApplied);

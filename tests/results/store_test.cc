@@ -148,12 +148,16 @@ TEST_F(Store, AnOrderWaitsForADeadApplierUntilThatIsForgotten) {
   EXPECT_EQ(result(kFirst, 1).outcome, kSucceeded);
 }
 
-TEST_F(Store, NoOrderWaitsForAnApplierThatHasLeftOrCameLater) {
+class StoreAfterADeparture : public Store,
+                             public testing::WithParamInterface<ResultStore::Departure> {};
+INSTANTIATE_TEST_SUITE_P(OnPurpose, StoreAfterADeparture, testing::Values(kStopped, kLeftForGood));
+
+TEST_P(StoreAfterADeparture, NoOrderWaitsForAnApplierThatHasLeftOrCameLater) {
   connect(kFirst);
   report(kFirst, 1, {kSucceeded});
   connect(kSecond, 1);
   EXPECT_EQ(result(kFirst, 1).outcome, kSucceeded);
-  store->disconnect(kFirst, kLeftForGood, now);
+  store->disconnect(kFirst, GetParam(), now);
   EXPECT_EQ(result(kFirst, 1).outcome, kSucceeded);
   report(kSecond, 2, {kSucceeded});
   EXPECT_EQ(result(kFirst, 2).outcome, kSucceeded);
@@ -345,10 +349,10 @@ TEST_F(Store, AUserWithAGrantCannotTakeEveryPlace) {
   connect(kRoutes);
 }
 
-TEST_F(Store, AppliersThatHaveLeftMakeRoomAndDeadOnesDoNot) {
+TEST_P(StoreAfterADeparture, AppliersThatHaveLeftMakeRoomAndDeadOnesDoNot) {
   for (size_t each = 0; each < ResultStore::kMaxAppliers; ++each) {
     connect({"launch", std::to_string(each)});
-    store->disconnect({"launch", std::to_string(each)}, each == 9 ? kLeftForGood : kDied, now);
+    store->disconnect({"launch", std::to_string(each)}, each == 9 ? GetParam() : kDied, now);
   }
   connect(kFirst);
   EXPECT_THAT(store->connect(kSecond, {}, now).error(), HasSubstr("forget-apply"));
