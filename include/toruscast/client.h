@@ -61,7 +61,12 @@ struct Message {
   std::vector<std::pair<uint32_t, uint64_t>> after{};
   // On a topic that needs approvals: the text of each, as from read_approvals() in approvals.h.
   std::vector<std::string> approvals{};
+  // get() and the reads in keys.h copy `id` here. While the two are the same, the message is
+  // published without an id. So a value that was read can be put back, and is not taken for a
+  // retry.
+  std::string stored_id{};
 
+  bool has_own_id() const { return !id.empty() && id != stored_id; }
   uint64_t size() const { return file ? file->size() : data.size(); }
 };
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import io
+import math
 import os
 import socket
 import stat
@@ -13,9 +14,9 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import IO, Any, NamedTuple, Union, cast
 
-from ._connection import Connection, SocketPath
+from ._connection import Connection, SocketPath, deadline_after
 from ._errors import Error, Refused
-from ._wire import MAX_DATA_BYTES, MAX_VALUE_BYTES, U32, Data, Reply, Request, to_bytes
+from ._wire import MAX_DATA_BYTES, MAX_VALUE_BYTES, U32, Data, Reply, Request, frame_header, to_bytes
 
 Value = Union[Data, "os.PathLike[str]", IO[bytes]]
 
@@ -125,13 +126,25 @@ class _ValueConnection(Connection):
         return more
 
 
+class Opening(_ValueConnection):
+    """A request for a value's file. The node waits so long for a value that it is fetching."""
+
+    def __init__(self, path: SocketPath, source: int, reference: bytes, patience: float) -> None:
+        super().__init__(path)
+        request = U32.pack(source) + reference + U32.pack(round(patience * 1000))
+        self.write(frame_header(Request.OPEN_VALUE, len(request)) + request, math.inf)  # a new socket has room
+
+    def finish(self, deadline: float) -> ValueFile:
+        """After TimedOut it can be called again. Otherwise it raises what open_value() does."""
+        self.read(deadline, Reply.VALUE_OPENED)
+        if not self.file:
+            raise Error("a large value's file has not come through the socket; raise the limit on open files, "
+                        "and use the node's own socket and not a proxy")
+        return self.file
+
+
 def open_value(path: SocketPath, source: int, reference: bytes, patience: float | None) -> ValueFile:
     """Raises Unknown if the node is still fetching the value after `patience`, and Refused if it lacks it."""
     patience = 86400 if patience is None else min(max(patience, 0), 86400)
-    request = U32.pack(source) + reference + U32.pack(round(patience * 1000))
-    with _ValueConnection(path) as connection:
-        connection.ask(Request.OPEN_VALUE, request, patience + _VERIFY_TIMEOUT, Reply.VALUE_OPENED)
-    if not connection.file:
-        raise Error("a large value's file has not come through the socket; raise the limit on open files, "
-                    "and use the node's own socket and not a proxy")
-    return connection.file
+    with Opening(path, source, reference, patience) as opening:
+        return opening.finish(deadline_after(patience + _VERIFY_TIMEOUT))

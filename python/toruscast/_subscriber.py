@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 import struct
-import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple, overload
 
 from ._connection import Closeable, Connection, SocketPath, TimedOut, deadline_after, socket_path
 from ._delivery import Delivery, LargeDelivery, read_delivery
 from ._errors import Refused, Unknown
+from ._large_values import Opening
 from ._sharing import CallLock
 from ._wire import Reply, Request, extension, listed, sized
 
@@ -55,6 +55,7 @@ class Subscriber(Closeable):
                         + extension(_OPTIONS_TAG, bytes([options]))
                         + (extension(_WITHHELD_TAG, bytes([True])) if with_withheld else b""))
         self._lock = CallLock()
+        self._opening: Opening | None = None
         self._subscribe(from_start, self.after)
 
     @overload
@@ -81,10 +82,12 @@ class Subscriber(Closeable):
         return iter(self.next, None)
 
     def close(self) -> None:
+        self._end_opening()
         self._connection.close()
 
     def _subscribe(self, from_start: bool, after: Mapping[int, int], timeout: float = 30) -> None:
         self._unopened: LargeDelivery | None = None
+        self._end_opening()
         places = [struct.pack("<IQ", *place) for place in after.items()]
         request = struct.pack("<??", from_start, self._with_data) + listed(places) + self._filter
         self._connection = Connection(self._path)
@@ -126,15 +129,30 @@ class Subscriber(Closeable):
         return self._open(self._unopened, deadline)
 
     def _fetch(self, delivery: LargeDelivery, deadline: float) -> None:
-        delivery.fetch(self._path, deadline - time.monotonic())
+        """The request outlasts a timeout, so the node need not begin to check the value again."""
+        self._opening = self._opening or Opening(self._path, delivery.source, delivery._reference, 3600)
+        try:
+            delivery._value = self._opening.finish(deadline)
+        except TimedOut:
+            raise
+        except BaseException:
+            self._end_opening()
+            raise
+        self._end_opening()
+
+    def _end_opening(self) -> None:
+        if self._opening:
+            self._opening.close()
+        self._opening = None
 
     def _open(self, delivery: LargeDelivery, deadline: float) -> Delivery | Gap | None:
         while True:
             try:
                 self._fetch(delivery, deadline)
-            except Unknown:  # the node has found the value damaged, and is fetching it again
-                if time.monotonic() >= deadline:
-                    return None
+            except TimedOut:
+                return None
+            except Unknown:  # the node has found the value damaged, and is still fetching it again
+                continue
             except Refused:
                 # The refusal may be that of a restarted daemon, which has yet to fetch the message.
                 self._connection.require_daemon()

@@ -20,8 +20,8 @@ from typing import Any, Generic, Literal, TypeVar, cast
 
 from . import _connection, _publisher, _results, _state, _subscriber
 from ._approvals import Approvals
-from ._connection import CancelScope, SocketPath
-from ._delivery import Delivery, LargeDelivery
+from ._connection import CancelScope, Connection, SocketPath
+from ._delivery import Delivery
 from ._errors import Error, Refused, Unknown
 from ._large_values import Value
 from ._publisher import After, Conditions, Outcome, PublishRequest, Targets
@@ -242,9 +242,12 @@ class _Stream(Generic[_Item]):
         finally:
             self._is_waiting = False
 
+    def _awaited(self) -> Connection:
+        return cast(Connection, self._plain._connection)
+
     async def _wait(self) -> None:
         loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
-        descriptor = self._plain._connection._socket.fileno()
+        descriptor = self._awaited()._socket.fileno()
         loop.add_reader(descriptor, is_readable.set)
         with self._end_of_wait as at_the_end:
             at_the_end.callback(loop.remove_reader, descriptor)
@@ -252,42 +255,18 @@ class _Stream(Generic[_Item]):
             await is_readable.wait()
 
 
-class _LazySubscriber(_subscriber.Subscriber):
-    """The node hashes a large value before it opens it, so that waits in a thread."""
-
-    fetching: asyncio.Future[Exception | None] | None = None
-
-    def _fetch(self, delivery: LargeDelivery, deadline: float) -> None:
-        def fetch() -> Exception | None:
-            try:
-                delivery.fetch(self._path, 1)
-            except Error as error:
-                return error
-            return None
-
-        if not self.fetching or self.fetching.cancelled():
-            self.fetching = asyncio.create_task(run_in_thread(fetch))
-        if not self.fetching.done():
-            raise Unknown("it is being opened")
-        error, self.fetching = self.fetching.result(), None
-        if isinstance(error, Unknown):
-            return self._fetch(delivery, deadline)
-        if error:
-            raise error
-
-
 class Subscriber(_Stream[Delivery]):
     """It takes the arguments of toruscast.Subscriber."""
 
     def __init__(self, path: SocketPath = None, **options: Any) -> None:
-        super().__init__(functools.partial(_LazySubscriber, path, **options))
+        super().__init__(functools.partial(_subscriber.Subscriber, path, **options))
 
     @property
     def after(self) -> dict[int, int]:
         return dict(self._plain.after)
 
-    async def _wait(self) -> None:
-        await (asyncio.shield(self._plain.fetching) if self._plain.fetching else super()._wait())
+    def _awaited(self) -> Connection:
+        return cast(Connection, self._plain._opening or super()._awaited())
 
 
 class ResultFollower(_Stream[_results.Results]):

@@ -66,6 +66,7 @@ Snapshot read_keys(const std::string& socket, request::ReadKeys request,
                   "`, and there is no order between them; name one");
     }
     Message& message = snapshot.values.emplace_back(std::move(received.delivery)).message;
+    message.stored_id = message.id;
     if (received.blob == BlobRef()) continue;
     message.file = open_value(socket, source, received.blob, options.timeout).file_or_throw();
     if (!options.large_in_files || leaves_few_descriptors(message.file->fd()))

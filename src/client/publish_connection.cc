@@ -79,7 +79,7 @@ uint64_t PublishConnection::append(const Message& message, std::optional<Seq> fi
   const std::string_view data = is_large ? std::string_view() : message.data;
   request::Publish request{{.topic = clipped(message.topic),
                             .key = clipped(message.key),
-                            .publish_id = clipped(message.id),
+                            .publish_id = message.has_own_id() ? clipped(message.id) : "",
                             .expires_unix_ms = message.expires_unix_ms,
                             .data = as_bytes(clipped(data))}};
   if (message.to) request.to.value = {true, clipped(*message.to)};

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <sys/epoll.h>
-#include <sys/timerfd.h>
 
 #include <system_error>
 
@@ -11,40 +10,29 @@
 
 namespace toruscast::client {
 
-// It follows the connection, except while the subscriber waits for a large value. The daemon says
-// nothing on the connection when that has come, so a timer then stands in for it.
+// It follows the subscription's connection, or the one on which a large value is being opened.
+// Later messages are of no use until that has come.
 class ReadinessFd {
  public:
-  explicit ReadinessFd(int connection) : connection_(connection) {
-    if (!epoll_ || !timer_)
+  ReadinessFd() {
+    if (!epoll_)
       throw Error("cannot make a descriptor to poll: " + std::generic_category().message(errno));
-    watch(EPOLL_CTL_ADD, timer_.get(), EPOLLIN);
-    watch(EPOLL_CTL_ADD, connection_, EPOLLIN);
   }
 
   int get() const { return epoll_.get(); }
 
-  // Call it whenever next() has timed out.
-  void rearm(bool waits_for_value) {
-    if (!std::exchange(waits_for_value_, waits_for_value) && !waits_for_value) return;
-    const itimerspec timeout{.it_value = {.tv_nsec = waits_for_value ? kAskAgainAfterNs : 0}};
-    ::timerfd_settime(timer_.get(), 0, &timeout, nullptr);
-    // Later messages are of no use until then.
-    watch(EPOLL_CTL_MOD, connection_, waits_for_value ? 0 : uint32_t{EPOLLIN});
+  // Turn it away from a connection before that is closed.
+  void follow(int connection) {
+    if (followed_ == connection) return;
+    ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, followed_, nullptr);
+    followed_ = connection;
+    epoll_event event{.events = EPOLLIN};
+    ::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, connection, &event);
   }
 
  private:
-  static constexpr long kAskAgainAfterNs = 100'000'000;
-
-  void watch(int operation, int fd, uint32_t events) {
-    epoll_event event{.events = events};
-    ::epoll_ctl(epoll_.get(), operation, fd, &event);
-  }
-
   Fd epoll_{::epoll_create1(EPOLL_CLOEXEC)};
-  Fd timer_{::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)};
-  int connection_;
-  bool waits_for_value_ = false;
+  int followed_ = -1;
 };
 
 }  // namespace toruscast::client

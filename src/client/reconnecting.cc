@@ -377,6 +377,8 @@ struct ReconnectingPublisher::Parts {
 
   void submit(Message message) {
     if (auto inlined = inline_small_file(message)) message = std::move(*inlined);
+    if (!message.has_own_id()) message.id.clear();
+    message.stored_id.clear();
     unanswered_bytes += bytes_of(message);
     const bool has_callers_id = !message.id.empty();
     // An id that names a seq would hold only for one controller.

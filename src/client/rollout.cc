@@ -329,7 +329,7 @@ RolloutResult rollout(const std::string& socket, const Message& value, const Rol
   check(value.key, plan);
   if (value.size() > kMaxValueBytes)
     throw Error("the value is too long; shorten it to at most 1 GiB");
-  if (value.to || !value.id.empty() || value.expires_unix_ms != 0 || !value.only_if.empty() ||
+  if (value.to || value.has_own_id() || value.expires_unix_ms != 0 || !value.only_if.empty() ||
       value.operations)
     throw Error("a rollout's value takes no targets, id, expiry, conditions or operations");
   ControllerNode node = find_controller(socket, value.topic);

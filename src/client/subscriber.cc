@@ -46,11 +46,6 @@ void read_into_memory(Message& message) {
   if (message.file) message.data = std::exchange(message.file, {})->read();
 }
 
-std::chrono::milliseconds time_until(Time deadline) {
-  return std::chrono::ceil<std::chrono::milliseconds>(
-      std::min<Duration>(deadline - env().now(), 1h));
-}
-
 }  // namespace
 
 std::string to_hostlist(const std::vector<NodeId>& nodes) {
@@ -117,8 +112,9 @@ struct Subscriber::Parts {
   std::string socket;
   // By source: the last seq that has been handed over, left out, or covered by a gap.
   std::map<uint32_t, uint64_t> passed{};
-  // A delivery whose large value the node has found damaged, and is fetching again.
+  // A delivery whose large value the node is still checking, or is fetching again.
   std::optional<std::pair<Delivery, BlobRef>> unopened{};
+  std::optional<Connection> opening{};  // It outlasts a timeout, so the node need not begin again.
   // By source: the messages that gaps have covered since its last delivery, for the next one's
   // `gap`.
   std::map<uint32_t, uint64_t> missed{};
@@ -158,11 +154,21 @@ struct Subscriber::Parts {
   // False at the deadline. Otherwise `unopened` has its file, or has become a gap.
   bool open(Time deadline) {
     auto& [delivery, blob] = *unopened;
-    OpenedValue opened = open_value(socket, Source(delivery.source), blob, time_until(deadline));
-    while (opened.is_coming && time_until(deadline) > 0ms)
-      opened = open_value(socket, Source(delivery.source), blob, time_until(deadline));
+    if (delivery.message.file) return true;
+    OpenedValue opened{.is_coming = true};
+    while (opened.is_coming) {
+      Connection asking = opening ? *std::exchange(opening, {})
+                                  : begin_opening(socket, Source(delivery.source), blob, 1h);
+      const std::optional<Reply> reply = asking.read(deadline);
+      if (!reply) {
+        opening = std::move(asking);
+        return false;
+      }
+      if (readiness) rearm();
+      opened = finish_opening(socket, asking, *reply);
+    }
     delivery.message.file = opened.file;
-    if (opened.file || opened.is_coming) return !opened.is_coming;
+    if (opened.file) return true;
     // The refusal may be that of a restarted daemon, which has yet to fetch the message.
     if (connection.is_hung_up()) throw Error("the connection to " + socket + " was lost");
     const Gap gap{delivery.source, delivery.seq, delivery.seq, false, opened.reason};
@@ -170,6 +176,8 @@ struct Subscriber::Parts {
     pass_gap(gap);
     return true;
   }
+
+  void rearm() { readiness->follow(opening ? opening->fd() : connection.fd()); }
 
   Delivery hand_over(Delivery delivery) {
     if (!resumption.large_in_files) read_into_memory(delivery.message);
@@ -187,6 +195,7 @@ Subscriber::Subscriber(const std::string& socket, const Subscription& subscripti
 
 void Subscriber::reconnect() {
   parts_->unopened.reset();
+  parts_->opening.reset();
   parts_->connection = Connection(parts_->socket);
   parts_->subscribe();
 }
@@ -216,15 +225,17 @@ std::optional<Delivery> Subscriber::next(std::chrono::milliseconds timeout) {
     if (!frame.blob.is_set()) return parts_->hand_over(to_delivery(frame));
     parts_->unopened.emplace(to_delivery(frame), frame.blob.value);
   }
-  if (parts_->readiness) parts_->readiness->rearm(parts_->unopened.has_value());
+  if (parts_->readiness) parts_->rearm();
   return std::nullopt;
 }
 
 const Subscription& Subscriber::resumption() const { return parts_->resumption; }
 
 int Subscriber::fd() const {
-  if (!parts_->readiness)
-    parts_->readiness.emplace(parts_->connection.fd()).rearm(parts_->unopened.has_value());
+  if (!parts_->readiness) {
+    parts_->readiness.emplace();
+    parts_->rearm();
+  }
   return parts_->readiness->get();
 }
 
@@ -247,6 +258,7 @@ std::optional<Delivery> get_in_file(const std::string& socket, const std::string
   if (std::holds_alternative<reply::Done>(reply)) return std::nullopt;
   const auto frame = expect<reply::Delivery>(connection, reply);
   Delivery value = to_value(socket, frame, timeout);
+  value.message.stored_id = value.message.id;
   value.age = std::chrono::milliseconds(frame.age_ms.value);
   return value;
 }

@@ -175,14 +175,24 @@ void ValueFile::write_to(int fd) const {
   });
 }
 
+Connection begin_opening(const std::string& socket, Source source, const BlobRef& blob,
+                         std::chrono::milliseconds patience) {
+  Connection connection(socket);
+  const Request request = request::OpenValue{source, blob, static_cast<uint32_t>(patience.count())};
+  connection.send({&request, 1}, 0ms);  // A new socket has room for it.
+  return connection;
+}
+
 OpenedValue open_value(const std::string& socket, Source source, const BlobRef& blob,
                        std::chrono::milliseconds patience) {
   // The node first reads all of the value, and perhaps those of a few other readers.
   constexpr auto kVerifyTimeout = 5min;
   patience = std::clamp<std::chrono::milliseconds>(patience, 0ms, 24h);
-  Connection connection(socket);
-  const request::OpenValue request{source, blob, static_cast<uint32_t>(patience.count())};
-  const Reply reply = connection.exchange(request, patience + kVerifyTimeout);
+  Connection connection = begin_opening(socket, source, blob, patience);
+  return finish_opening(socket, connection, connection.await_reply(patience + kVerifyTimeout));
+}
+
+OpenedValue finish_opening(const std::string& socket, Connection& connection, const Reply& reply) {
   if (const auto* refused = std::get_if<reply::Refused>(&reply))
     return {.reason = std::string(refused->reason)};
   if (const auto* unknown = std::get_if<reply::Unknown>(&reply))

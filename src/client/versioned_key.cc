@@ -123,6 +123,7 @@ void VersionedKey::erase_copy(Copy copy, const GivesUp& gives_up) const {
 Seq VersionedKey::keep(const rollout::Trial& trial, Message value, const GivesUp& gives_up) const {
   value.key = key;
   value.id = trial.keep_id();
+  value.stored_id.clear();
   value.only_if = {{key, trial.base.value},
                    {copy_key(key, trial.value.number), trial.value.seq.value}};
   return publish(std::move(value), gives_up);

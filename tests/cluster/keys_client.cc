@@ -1,5 +1,6 @@
 // Uses the C++ client's transactions on a controller, and prints what it sees for test_keys.py.
 #include <toruscast/keys.h>
+#include <toruscast/reconnecting.h>
 
 #include <iostream>
 
@@ -32,6 +33,15 @@ int main(int /*argc*/, char** argv) try {
     std::cout << (next.kind == Delivery::kDeleted ? '-' : '+') << next.message.key << ':'
               << next.transaction.value().second << ' ';
   }
+
+  // A value that was read and is published again is no retry of its first publish.
+  publisher.publish({"routes", "table", "old", "its id"});
+  const Message read = get(socket, "routes", "table").value().message;
+  const Message listed = get_prefix(socket, "routes", "table").values.at(0).message;
+  std::cout << '\n' << read.id << '\n';
+  publisher.publish({"routes", "table", "new"});
+  std::cout << publisher.publish(read).seq << ' '
+            << ReconnectingPublisher(socket).publish(listed).seq << '\n';
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
   return 1;

@@ -204,7 +204,8 @@ class Commands(Small):
 
     def test_the_cpp_client(self):
         self.assertEqual(succeed("keys_client", self.controller.socket).decode().splitlines(),
-                         ["4", "1", "a/2@2= b@4= ", "b@4=y ", "a/2@2= ", "+a/1:2 +a/2:2 -a/1:4 +b:4 "])
+                         ["4", "1", "a/2@2= b@4= ", "b@4=y ", "a/2@2= ", "+a/1:2 +a/2:2 -a/1:4 +b:4 ",
+                          "its id", "7 8"])
 
     def test_a_reader_never_sees_half_of_a_transaction(self):
         for batch in range(16):  # so that a read takes many turns

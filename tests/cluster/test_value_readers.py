@@ -9,11 +9,18 @@ import unittest
 from pathlib import Path
 
 from harness import BIN, PATIENCE_S, json_lines
+from relay import OPEN_VALUE, Relay
 from test_large_values import MIB, ValueCluster, blob_files, sha256, toruscast
 
 OPEN_FILES = 100
 PRINT_DIGEST = ("import hashlib, sys, toruscast; snapshot = toruscast.get_prefix('routes', 'rack-', sys.argv[1]); "
                 "print(hashlib.sha256(b''.join(snapshot.data().values())).hexdigest())")
+
+TIME_OUT_AGAIN_AND_AGAIN = """import select, sys, toruscast
+subscriber = toruscast.Subscriber(sys.argv[1], from_start=True)
+while not select.select([0], [], [], 0)[0]:
+    assert subscriber.next(0.02) is None
+"""
 
 
 class Readers(ValueCluster):
@@ -26,6 +33,21 @@ class Readers(ValueCluster):
             file.write(bytes([data[0] ^ 1]))
         said = subprocess.check_output([BIN / "polling_subscriber", node.socket, "2"], timeout=PATIENCE_S)
         self.assertEqual(said, b"large\nsmall\n")
+
+    def test_a_timeout_holds_while_the_daemon_does_not_open_a_value(self):
+        self.controller.publish(os.urandom(MIB), key="large")
+        relay = Relay(self, self.controller)
+        relay.held_types = (OPEN_VALUE,)
+        for command in ([BIN / "timing_out_subscriber"], [sys.executable, "-B", "-c", TIME_OUT_AGAIN_AND_AGAIN]):
+            relay.is_holding.clear()
+            with subprocess.Popen([*command, relay.socket], stdin=subprocess.PIPE,
+                                  env=os.environ | {"PYTHONPATH": Path(toruscast.__file__).parents[1]}) as reader:
+                try:
+                    self.assertTrue(relay.is_holding.wait(PATIENCE_S))
+                    reader.stdin.close()
+                    self.assertEqual(reader.wait(PATIENCE_S), 0)
+                finally:
+                    reader.kill()
 
     def test_a_prefix_has_more_large_values_than_a_reader_may_have_open_files(self):
         def read(*command):
