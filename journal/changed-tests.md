@@ -604,3 +604,12 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - `passes_a_stream` counts the orders that a controller lacks. It leaves out those that have lent their room, which were evicted before and so were not counted either.
 - Packs may now take four times the room of their values, and their test demands that in place of eight. `GiveAStartAndACompactionLittleToReadBesideTheirValues` set out from packs of over four times, which can no longer arise, and now from over three. Its limits on reading are the same.
 - The suite `handovers` approved up to 32 keys in one command and sent them apart, which is now refused. It approves those one at a time, and sends the same writes.
+## Waiting orders, old successes and departures
+
+- `test_a_large_value_is_not_copied_while_the_node_has_it` demanded the cause of [a loss](bugs/waiting-large-job-was-lost.md). A test of that loss has its place.
+- `test_they_outlast_a_crash_of_apply` waits for the whole copy of the value, which is now made in the background.
+- `AHeldOrderIsPendingAfterAnyNumberOfLaterOnes` demanded that a job fails after a dropped success. It now expects it to run, and to fail after an order that never had a result.
+- Three tests that were expected to fail are plain ones. The evicted file is awaited, since `apply` closes it within a second. The old daemon says goodbye as 0.3.0 does, and `apply` must exit. The Slurm hooks get a stand-in for `squeue`.
+- `RoundTrips` gives its key a rival, since only then are the other controllers listed.
+- The four tests of the results that had lost the stop by SIGTERM run with both kinds of departure.
+- The bound on the results' memory stays at 3.9 MiB. What had raised it from 2.6 were fixes: 4,096 running orders in place of 1,024, the held orders, and the saved key filters.

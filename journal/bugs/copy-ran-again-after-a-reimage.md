@@ -11,11 +11,11 @@
 - A generation of records that leaves memory goes into the `OrderArchive`. That is a folder of sorted files, each of which is removed once the log has trimmed all its orders.
 - A cursor that begins at the present has an `IdScan` read the ids of the logged orders that it passes over into the same archive. Nobody knows whether those have run, so a copy of one is reported as interrupted, and never as a success.
 
-The scan has a subscription of its own, without data, so it compares everything but an order's data. Values, and orders without an id, go on meanwhile. An order with an id waits for the scan, and its controller's later orders wait behind it. It also waits until the cursor has begun every source, because its first copy may be in a stream that the node has yet to fetch. At first that wait had no end, and a model that attacked the fix held a healthy controller's orders with one that was `recovering`. A stream that stands still for 5 s while another is ready now counts as far as the log has it, and `apply` says so. `NewCursor` in `tests/cluster/test_failing_over.py` covers that.
+The scan has a subscription of its own, without data, so it compares everything but an order's data. Values, and orders without an id, go on meanwhile. An order with an id waits for the scan, and its controller's later orders wait behind it. It also waits until the cursor has begun every source, because its first copy may be in a stream that the node has yet to fetch. At first that wait had no end, and a model that attacked the fix held a healthy controller's orders with one that was `recovering`. A stream that stood still for 5 s then counted as far as the log had it. But a third model saw that the first try could lie in the part which the node lacked, and would so run twice. Such a stream now counts only if the node has all that is settled of it, as a recovering controller does. Otherwise a new cursor's orders with an id wait until the node has caught up, and so they do beside a daemon of 0.4.0, which cannot say. `NewCursor` in `tests/cluster/test_failing_over.py` covers the one case, and `CursorFiles` the other.
 
 We did not let the window in memory grow with the log, because a record takes over 100 bytes there. The archive keeps four.
 
-**What is left.** A new cursor cannot know of an order that the log has trimmed, or that lies in such a stalled stream. The archive holds at most 256 files, which is 16 million orders.
+**What is left.** A new cursor cannot know of an order that the log has trimmed. The archive holds at most 256 files, which is 16 million orders.
 
 **Cost.** A host that was down when an order came, and then begins a new cursor, does not run that order's copy either. The first order with an id waits for the node to read its whole log once. With 102,000 orders and 200 MB of log in memory, on a busy machine, a new cursor's first order took 0.18 and 0.27 s, where release 0.4.0 took 0.02 and 0.07 s. A long log on disk was not measured.
 

@@ -1,11 +1,13 @@
-# Large orders that wait in `apply` keep their room (open)
+# Large orders that waited in `apply` kept the node's room
 
-**How it shows.** The node evicts a large value at `retain_value_bytes`. If its order is waiting in `apply`, the file stays open, and its room is not freed until it has run. Up to 256 can wait.
+**How it showed.** The node evicted a large value at `retain_value_bytes`. If its order was waiting in `apply`, the file stayed open, and its room was not freed until it had run. Up to 256 can wait.
 
 **Found by** reading, in an independent test of the clients.
 
 **Cause.** `apply` opens the value when it queues the order, so that an order which waits behind a slow one is not lost.
 
-**Why it stays.** To open it only at its turn would lose that order, and stop `apply` at a gap. No fix can both keep the order and free its room.
+**Fix.** `apply` [copies such a value](waiting-large-job-was-lost.md) beside its cursor. Once the node has deleted its own file, `apply` closes that within a second, and keeps the copy.
 
-**Test.** `tests/cluster/test_waiting_large_orders.py`, which is expected to fail.
+**What is left.** The bytes must be somewhere. They now count against the limits of `CURSOR.waiting`, and an order that does not fit there still keeps the node's file.
+
+**Test.** `tests/cluster/test_waiting_large_orders.py`.

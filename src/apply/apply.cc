@@ -129,7 +129,11 @@ class Applier {
     ask_questions();
     if (reader_) start_runs();
   } catch (const client::Error& error) {
-    if (std::exchange(is_connected_, false))
+    if (error.what() == kNotOurProtocol) {
+      obstacle_ =
+          fail("the daemon is too old for this `apply`; upgrade it, or run its own release");
+      has_checked_ = true;
+    } else if (std::exchange(is_connected_, false))
       warn(fmt::format("{}{}", error.what(), is_stopping_ ? "" : "; trying again"));
     reader_.reset();
     queue_.set_waiting_aside();
@@ -323,19 +327,21 @@ class Applier {
     return is_wanted && !queue_.has_state_turn(topic) ? due : Time::max();
   }
 
-  // The order stays due. The next subscription has the node mend the value, or reports a gap.
-  void expect_intact(const Run& run) try {
+  bool is_intact(const Run& run) try {
     const Delivery& order = run.delivery;
-    if (order.message.file && !run.check.is_intact(*order.message.file))
-      throw client::Error(
-          fmt::format("the order {}:{} was damaged while it waited", order.source, order.seq));
+    return !order.message.file || run.check.is_intact(*order.message.file);
   } catch (const client::Error&) {
     queue_.remove(run);
     throw;
   }
 
   void start(Run& run) {
-    expect_intact(run);
+    // The order stays due. The next subscription has the node mend the value, or reports a gap.
+    if (!is_intact(run)) {
+      const auto [source, seq] = run.name();
+      queue_.remove_damaged(run);
+      throw client::Error(fmt::format("the order {}:{} was damaged while it waited", source, seq));
+    }
     if (!run.is_order()) {
       std::optional<Delivery> value = reconcilers_.at(run.delivery.message.topic).take_next();
       if (!value) return queue_.remove(run);
@@ -462,8 +468,8 @@ class Applier {
                                             trials_.is_on_trial(run.delivery));
     run.holds_up_others = run.is_serial;
     reporter_.began(run.delivery, run.holds_up_others);
-    run.delivery.message.data = std::string();  // a job may last for days
-    run.delivery.message.file.reset();
+    queue_.note_launch(run,
+                       /*may_come_again=*/run.is_order() && (repeats_interrupted() || !handler));
     if (!handler) return finish(run, tl::unexpected(handler.error()));
     run.handler = std::move(*handler);
   }
@@ -549,6 +555,7 @@ class Applier {
                  : reconciler.note_success(delivery);
     } else if (comes_again) {
       leave_due(delivery);
+      queue_.save_for_repeat(run);
       if (exit && !is_stopping_)
         cursor_.places.at(Source(delivery.source)).failed.emplace(delivery.seq);
       if (!obstacle_ || is_stopping_) warn(failure);

@@ -125,9 +125,9 @@ bool ApplyPlan::has_unread_ids(const StreamDescription& stream) const {
 bool ApplyPlan::note_unready(const StreamDescription& stream, Time now) {
   constexpr Duration kStalledAfter = 5s;
   Unready& unready = unready_.try_emplace(stream.source, stream.delivered, now).first->second;
-  // On a node that is cut off, nothing shows that this stream will be slower than the others.
+  // What the node lacks of a stream may hold the first try of any order that has an id.
   if (unready.delivered != stream.delivered ||
-      std::ranges::none_of(streams(), &StreamDescription::is_ready))
+      std::ranges::count(description_.complete.value, stream.source) == 0)
     unready = {stream.delivered, now};
   if (unready.is_stalled || now < unready.since + kStalledAfter) return false;
   unready.is_stalled = true;

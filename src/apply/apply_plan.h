@@ -40,7 +40,7 @@ class ApplyPlan {
   bool has_unread_ids(const StreamDescription& stream) const;
   // Whether the cursor knows the id of every order that it has passed over, or is going to. Until
   // then, any order with an id may be a copy of one that this host has run.
-  // A stream that has stalled counts only as far as the log has it.
+  // A stream that has stalled counts if the node has all that is settled of it.
   bool knows_all_ids() const;
   // For a stream that the cursor is to begin at the present, and that is not ready. Returns true
   // when it has just turned out to be stalled.

@@ -158,8 +158,8 @@ void OrderGate::shed(size_t most_cost, const Visit& before_dropping) {
   }
 }
 
-void OrderGate::visit_orders(const Visit& visit) const {
-  for (const auto& [name, held] : held_) {
+void OrderGate::visit_orders(const std::function<void(Run&)>& visit) {
+  for (auto& [name, held] : held_) {
     if (held.order) visit(*held.order);
   }
 }

@@ -38,7 +38,7 @@ class OrderGate {
   // orders would fill the queue, and keep `apply` from reading what they wait for.
   void shed(size_t most_cost, const Visit& before_dropping);
   // Those whose data it has.
-  void visit_orders(const Visit& visit) const;
+  void visit_orders(const std::function<void(Run&)>& visit);
   // An order without its data is free to go, so the log must be read again.
   bool needs_data() const { return needs_data_; }
   // Gives up all orders. Each resumes its wait when it is admitted again.

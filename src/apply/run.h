@@ -22,6 +22,8 @@ struct Run {
   std::optional<OrderPrint> print{};
   // Copies of this order that have come while it runs, without their data. They share its result.
   std::vector<client::Delivery> copies{};
+  // It is running, and still has its data, which a repeat of it would need.
+  bool keeps_data = false;
 
   bool is_order() const { return delivery.kind == client::Delivery::kOrdered; }
   MessageName name() const { return {Source(delivery.source), Seq(delivery.seq)}; }

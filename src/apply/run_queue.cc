@@ -1,7 +1,5 @@
 #include "apply/run_queue.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -20,12 +18,13 @@ constexpr size_t kMostWaitingFiles = 256;
 // So many fit beside the most jobs, if `apply` may not have more than the usual 1,024 open.
 constexpr size_t kFewWaitingFiles = 60;
 constexpr size_t kOwnFiles = 64;
+// Of those, the values that are open only because they have yet to be copied.
+constexpr size_t kMostUncopiedFiles = 16;
 
-// A copy of a large value takes much room, and so is put off until the node has deleted its file.
-bool is_kept_by_node(const RunQueue::Run& order) {
-  struct stat about {};
-  const auto& file = order.delivery.message.file;
-  return file && ::fstat(file->fd(), &about) == 0 && about.st_nlink > 0;
+void drop_data(Run& run) {
+  run.keeps_data = false;
+  run.delivery.message.data = std::string();
+  run.delivery.message.file.reset();
 }
 
 // Finds the held orders in one pass over the runs that wait.
@@ -87,7 +86,7 @@ void RunQueue::pass_gate(uint64_t unix_ms) {
   for (Run& run : gate_.release(unix_ms)) enqueue(std::move(run));
   // An order keeps its data at least until the node has been asked about it.
   if (gate_.next_question_at() > client::env().now() || is_full())
-    gate_.shed(kMostWaitingBytes / 2, [this](const Run& order) { files_.save(order); });
+    gate_.shed(kMostWaitingBytes / 2, [this](const Run& order) { save_at_once(order); });
 }
 
 void RunQueue::enqueue(Run run) {
@@ -137,6 +136,27 @@ RunQueue::Run& RunQueue::add_running(client::Delivery value) {
   return *running_.emplace_back(std::make_shared<Run>(Run{std::move(value), /*is_serial=*/true}));
 }
 
+void RunQueue::note_launch(Run& run, bool may_come_again) {
+  run.keeps_data = may_come_again;
+  const auto has_file = [](const RunPtr& each) { return each->delivery.message.file != nullptr; };
+  if (may_come_again) {
+    if (!run.delivery.message.file ||
+        std::ranges::count_if(running_, has_file) <= std::ptrdiff_t{kMostUncopiedFiles})
+      return;
+    save_at_once(run);
+  }
+  drop_data(run);
+}
+
+void RunQueue::save_for_repeat(const Run& order) {
+  if (order.keeps_data) save_at_once(order);
+}
+
+void RunQueue::save_at_once(const Run& order) {
+  files_.save(order);
+  if (order.delivery.message.file) files_.await_copies(kMostUncopiedFiles);
+}
+
 void RunQueue::remove(const Run& run) {
   const auto last = last_by_key_.find({run.delivery.message.topic, run.delivery.message.key});
   if (last != last_by_key_.end() && last->second.lock().get() == &run) last_by_key_.erase(last);
@@ -152,6 +172,7 @@ void RunQueue::join(Run& copy, const RunPtr& first) {
   const client::Message& message = copy.delivery.message;
   if (const auto last = last_by_key_.find({message.topic, message.key}); last != last_by_key_.end())
     hand_over(last->second);
+  save_at_once(copy);  // It stays due until `first` has ended.
   first->copies.push_back({.source = copy.delivery.source,
                            .seq = copy.delivery.seq,
                            .message = {message.topic, message.key}});
@@ -186,16 +207,27 @@ std::optional<RunQueue::Run> RunQueue::take_back(MessageName order) {
   return kept ? std::move(kept.mapped()) : files_.load(order);
 }
 
+void RunQueue::remove_damaged(const Run& run) {
+  files_.remove(run.name());
+  remove(run);
+}
+
 void RunQueue::save_waiting_orders(bool is_last) {
   const std::set<MessageName> before = std::exchange(waiting_at_last_save_, {});
-  const auto save = [&](const Run& run) {
+  const auto save = [&](Run& run) {
     if (!run.is_order()) return;
     waiting_at_last_save_.insert(run.name());
-    if (is_last || (before.contains(run.name()) && !is_kept_by_node(run))) files_.save(run);
+    if (is_last || before.contains(run.name())) files_.save(run);
+    files_.release_deleted_value(run);
   };
   for (const RunPtr& run : waiting_) save(*run);
-  for (const auto& [id, run] : set_aside_) save(run);
+  for (auto& [id, run] : set_aside_) save(run);
   gate_.visit_orders(save);
+  for (const RunPtr& run : running_) {
+    if (!run->keeps_data) continue;
+    save(*run);
+    if (before.contains(run->name())) drop_data(*run);
+  }
   for (const auto& [order, succeeded] : gate_.successes()) files_.save_successes(order, succeeded);
   files_.match_cursor();
 }

@@ -42,8 +42,15 @@ class RunQueue {
   bool is_order_next(const HeldAfter& held_after, bool only_orders) const;
   // Puts a value straight into running(). No serial run starts until it has ended.
   Run& add_running(client::Delivery value);
+  // A job may last for days, so its data is dropped. That of one which may come again is first
+  // saved like a waiting order's, if it runs for long enough.
+  void note_launch(Run& run, bool may_come_again);
+  // The order has ended, and is still due.
+  void save_for_repeat(const Run& order);
   // The run has ended, or will not be started after all.
   void remove(const Run& run);
+  // The same for an order whose large value is damaged, which may be the saved copy.
+  void remove_damaged(const Run& run);
   // In place of a start: makes `copy` one of the copies of `first`, which is running.
   void join(Run& copy, const RunPtr& first);
   // Nothing that waits starts until it is added again. The orders are kept meanwhile, since the log
@@ -73,6 +80,8 @@ class RunQueue {
  private:
   size_t cost_of(const client::Message& message) const;
   std::list<RunPtr>::const_iterator find_next(const HeldAfter& held_after, bool only_orders) const;
+  // For an order whose data is about to be dropped.
+  void save_at_once(const Run& order);
   void enqueue(Run run);
   // Makes the run the last with its key.
   void link(const RunPtr& run);

@@ -1,12 +1,8 @@
 #include "apply/waiting_order_files.h"
 
-#include <fcntl.h>
-
-#include <cstring>
+#include <sys/stat.h>
 
 #include "base/parse_number.h"
-#include "client/env.h"
-#include "client/while_waiting.h"
 #include "command/output.h"
 #include "config/files.h"
 #include "wire/codec.h"
@@ -77,10 +73,12 @@ Digest WaitingOrderFiles::checksum(MessageName order, ByteSpan fields) const {
 }
 
 Result<> WaitingOrderFiles::write_fields(MessageName order, std::string_view extension,
-                                         ByteSpan fields) const {
-  return write_small_file(file_of(order, extension),
-                          std::string(as_text(checksum(order, fields))).append(as_text(fields)),
-                          0600);
+                                         ByteSpan fields) {
+  TRY(write_small_file(file_of(order, extension),
+                       std::string(as_text(checksum(order, fields))).append(as_text(fields)),
+                       0600));
+  syncer_.sync(file_of(order, extension));
+  return {};
 }
 
 std::optional<Bytes> WaitingOrderFiles::read_fields(MessageName order,
@@ -93,21 +91,19 @@ std::optional<Bytes> WaitingOrderFiles::read_fields(MessageName order,
   return Bytes(in.rest().begin(), in.rest().end());
 }
 
-Result<> WaitingOrderFiles::write(const Run& order, uint64_t bytes) const try {
-  std::filesystem::create_directory(folder_);
+Result<> WaitingOrderFiles::check_room(uint64_t bytes) const {
   if (total_bytes_ + bytes > kMostSavedBytes)
     return fail("the orders in {} would exceed 4 GiB", folder_.string());
   const uint64_t free_bytes = std::filesystem::space(folder_).available;
-  if (free_bytes < bytes + std::max(kSparedDiskBytes, kSparedPerSavedByte * (total_bytes_ + bytes)))
+  if (free_bytes < unwritten_bytes_ + bytes +
+                       std::max(kSparedDiskBytes, kSparedPerSavedByte * (total_bytes_ + bytes)))
     return fail("the disk of {} is short of room", folder_.string());
+  return {};
+}
+
+Result<> WaitingOrderFiles::write(const Run& order) try {
+  const MessageName name = order.name();
   const client::Message& message = order.delivery.message;
-  if (message.file) {
-    const std::filesystem::path path = file_of(order.name(), kValueExtension);
-    std::filesystem::remove(path);  // An earlier run's program may still be reading it.
-    const Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-    if (!file) return fail("cannot create {}: {}", path.string(), std::strerror(errno));
-    message.file->write_to(file.get());
-  }
   const SavedOrder saved{.message = message,
                          .has_targets = message.to.has_value(),
                          .targets = message.to.value_or(""),
@@ -117,24 +113,50 @@ Result<> WaitingOrderFiles::write(const Run& order, uint64_t bytes) const try {
                          .print = order.print.value_or(OrderPrint())};
   Bytes fields;
   Writer{fields}(saved);
-  return write_fields(order.name(), "", fields);
+  // An earlier process's files stay, since they may be all that a crash would leave now.
+  const std::filesystem::path value_file = file_of(name, kValueExtension);
+  if (!saved_.contains(name) || read_fields(name, "") != fields ||
+      (message.file && !std::filesystem::exists(value_file))) {
+    remove(name);
+    std::filesystem::create_directory(folder_);
+    TRY(check_room(message.size()));
+    if (message.file) TRY(write_small_file(value_file, "", 0600));
+    TRY(write_fields(name, "", fields));
+  }
+  Saved& entry = saved_[name];
+  total_bytes_ += message.size() - std::exchange(entry.bytes, message.size());
+  entry.is_checked = true;
+  if (!message.file) return {};
+  entry.copy = syncer_.copy(message.file, order.check.sha256, value_file);
+  unwritten_bytes_ += entry.bytes;
+  return {};
 } catch (const std::runtime_error& error) {
   return fail("{}", error.what());
 }
 
 void WaitingOrderFiles::save(const Run& order) {
-  const MessageName name = order.name();
-  // An earlier process's file may be torn.
-  if (saved_.contains(name) && (saved_.at(name).is_checked || load(name))) return;
-  const uint64_t bytes = order.delivery.message.size();
-  if (const Result<> written = write(order, bytes); !written) {
-    remove(name);
-    if (!std::exchange(has_warned_, true))
-      warn(written.error() + ", so a waiting order is lost in a gap if the log drops it");
+  const auto saved = saved_.find(order.name());
+  if (saved != saved_.end() && saved->second.is_checked) return;
+  if (const Result<> written = write(order); !written) give_up(order.name(), written.error());
+}
+
+void WaitingOrderFiles::give_up(MessageName order, const std::string& reason) {
+  if (!std::exchange(has_warned_, true))
+    warn(reason + ", so a waiting order is lost in a gap if the log drops it");
+  remove(order);
+}
+
+void WaitingOrderFiles::release_deleted_value(Run& order) try {
+  auto& file = order.delivery.message.file;
+  const auto saved = saved_.find(order.name());
+  struct stat about {};
+  if (!file || saved == saved_.end() || !saved->second.copy ||
+      saved->second.copy->state != FileSyncer::Copy::kDone || ::fstat(file->fd(), &about) != 0 ||
+      about.st_nlink > 0)
     return;
-  }
-  saved_[name] = {.bytes = bytes, .is_checked = true};
-  total_bytes_ += bytes;
+  file = client::ValueFile::open(file_of(order.name(), kValueExtension));
+} catch (const client::Error&) {
+  remove(order.name());  // The order keeps the file that it has, and is saved again.
 }
 
 std::optional<Run> WaitingOrderFiles::load(MessageName order) try {
@@ -151,10 +173,9 @@ std::optional<Run> WaitingOrderFiles::load(MessageName order) try {
   if (saved.has_targets) run.delivery.message.to = saved.targets;
   if (saved.has_print) run.print = saved.print;
   if (saved.is_large) {
+    const auto& copy = saved_.at(order).copy;
+    if (copy && copy->state == FileSyncer::Copy::kPending) syncer_.await_copies(0);
     run.delivery.message.file = client::ValueFile::open(file_of(order, kValueExtension));
-    const client::WhileWaiting no_chore([] {});  // It could change the queue under the caller.
-    if (!run.check.is_intact(*run.delivery.message.file)) throw client::Error("it is damaged");
-    run.check.passed_at = client::env().now();
   }
   saved_.at(order).is_checked = true;
   return run;
@@ -182,11 +203,16 @@ std::map<MessageName, std::vector<MessageName>> WaitingOrderFiles::load_successe
 }
 
 void WaitingOrderFiles::match_cursor() {
+  unwritten_bytes_ = 0;
   for (auto each = saved_.begin(); each != saved_.end();) {
+    const std::shared_ptr<FileSyncer::Copy> copy = each->second.copy;
+    if (copy && copy->state == FileSyncer::Copy::kPending) unwritten_bytes_ += each->second.bytes;
     const MessageName order = (each++)->first;
     const auto place = cursor_.places.find(order.first);
     if (place == cursor_.places.end() || !place->second.unfinished.contains(order.second)) {
       remove(order);
+    } else if (copy && copy->state == FileSyncer::Copy::kFailed) {
+      give_up(order, copy->error);
     } else {
       // Otherwise the next `apply` could not tell that the rest of a gap holds no order.
       place->second.last_finished = place->second.passed;
@@ -195,11 +221,14 @@ void WaitingOrderFiles::match_cursor() {
 }
 
 void WaitingOrderFiles::remove(MessageName order) {
+  if (const auto saved = saved_.extract(order)) {
+    total_bytes_ -= saved.mapped().bytes;
+    if (saved.mapped().copy) saved.mapped().copy->is_cancelled = true;
+  }
   std::error_code ignored;
   for (const std::string_view extension :
        {std::string_view(), kValueExtension, kSuccessesExtension})
     std::filesystem::remove(file_of(order, extension), ignored);
-  if (const auto saved = saved_.extract(order)) total_bytes_ -= saved.mapped().bytes;
 }
 
 }  // namespace toruscast::cli

@@ -139,6 +139,8 @@ reply::Streams describe_topics(const request::DescribeTopics& request, const Sta
     const SourceStatus& judged = status.of(source);
     stream.is_ready =
         !status.paused && (judged.state == State::kReady || judged.has_all_within_reach);
+    if (!stream.is_ready && !status.paused && judged.verdict == Verdict::kReady)
+      reply.complete.value.push_back(source);
     const auto disguised = disguised_topics(controller, parts);
     for (const std::string_view topic : request.topics) {
       stream.roles.push_back(role_of(topic, controller, parts));

@@ -120,6 +120,9 @@ struct Streams {
   // As `withheld`, but after the good seq that the operator has named. The sentinels confirm only
   // the state at that seq, which orders do not need and a controller may not have.
   Extension<7, std::vector<WithheldValues>> withheld_orders{};
+  // The streams that are not ready, although the node has all that is settled of them. So it is on
+  // a controller that cannot publish.
+  Extension<8, std::vector<Source>> complete{};
 
   // Null unless the topic has standbys.
   const TopicOwner* owner_of(std::string_view topic) const {
@@ -128,7 +131,7 @@ struct Streams {
   }
   auto fields() {
     return std::tie(streams, configured_topics, owners, dropped, fences, withheld, never_owners,
-                    retired_as_state, withheld_orders);
+                    retired_as_state, withheld_orders, complete);
   }
 };
 struct CursorRegistered {

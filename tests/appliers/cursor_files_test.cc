@@ -100,6 +100,22 @@ TEST_F(CursorFiles, AndSoDoesTheEndOfADoubt) {
   EXPECT_GT(cursor.places.at(kSource).in_doubt_until, Seq(3));
 }
 
+TEST_F(CursorFiles, AStalledStreamMayHoldAnyIdUnlessTheNodeHasAllThatIsSettledOfIt) {
+  CursorFile cursor = open_cursor();
+  cursor.places[kSource].begin = Place::Begin::kFromNow;
+  ApplyPlan plan(options, cursor);
+  reply::Streams description{
+      {{.source = kSource, .is_configured = true, .roles = {{.kind = TopicRole::kOrdered}}},
+       {.source = Source(9), .is_configured = true, .is_ready = true, .roles = {{}}}}};
+  Time now = Time() + 1h;
+  for (const bool is_complete : {false, true}) {
+    if (is_complete) description.complete.value = {kSource};
+    plan.renew(description, /*is_same_daemon=*/true);
+    for (int step = 0; step < 3; ++step) plan.note_unready(plan.stream(kSource), now += 1min);
+    EXPECT_EQ(plan.knows_all_ids(), is_complete);
+  }
+}
+
 // A node that was seeded or renumbered may put the end of a revocation's range far too late.
 TEST_F(CursorFiles, AnUpperBoundVoidsNoValueThatHasOutlastedItsRevocation) {
   CursorFile cursor = open_cursor();

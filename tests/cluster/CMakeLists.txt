@@ -50,7 +50,7 @@ set_target_properties(sleeping_host PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_
 
 add_library(old_kernel MODULE old_kernel.cc)
 set_target_properties(old_kernel PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-foreach(program approval_client polling_subscriber
+foreach(program approval_client polling_subscriber timing_out_subscriber
                 resuming_subscriber keys_client large_value_client reconnecting_client rollout_client
                 scripted_client sharing_client standby_client)
   add_executable(${program} ${program}.cc)
@@ -151,6 +151,10 @@ endforeach()
 
 foreach(group Roll Rise Batches)
   toruscast_python_test(levels/${group} ${group})
+endforeach()
+
+foreach(group PendingOrders TrimmedJobs Reboots Seeding)
+  toruscast_python_test(waits_across_restarts/${group} ${group})
 endforeach()
 
 # Every other test_NAME.py is the test cluster/NAME.

@@ -23,11 +23,12 @@ enum Mode : char {
   kStalling = 's',  // one write in 40 takes 2 to 50 ms, so the disk is often quick in between
   kHung = 'h',      // nothing is written until the mode changes
   kFailing = 'f',
-  kSteady = 'm',     // every write takes a millisecond
-  kCrawling = 'c',   // every write takes two seconds
-  kBlocking = 'b',   // asynchronous writes hang even before they are accepted
-  kNoSync = 'y',     // fsync hangs, and so does a save of `apply`'s cursor
-  kUnaligned = 'u',  // direct writes are refused; an asynchronous one sets the second byte
+  kSteady = 'm',       // every write takes a millisecond
+  kCrawling = 'c',     // every write takes two seconds
+  kBlocking = 'b',     // asynchronous writes hang even before they are accepted
+  kNoSync = 'y',       // fsync hangs, and so does a save of `apply`'s cursor
+  kNoOtherSync = 'o',  // fsync hangs, but not on the main thread
+  kUnaligned = 'u',    // direct writes are refused; an asynchronous one sets the second byte
 };
 
 struct Control {
@@ -98,6 +99,7 @@ extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) 
 extern "C" int fsync(int fd) {
   static const auto real = next<int(int)>("fsync");
   hang_while(kNoSync);
+  if (::gettid() != ::getpid()) hang_while(kNoOtherSync);
   return real(fd);
 }
 

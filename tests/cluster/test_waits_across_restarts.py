@@ -99,6 +99,10 @@ class TrimmedJobs(RestartsTest):
         self.send(job(key))
         self.wait_for(key)
 
+    def wait_until_copied(self, name, size):
+        value = self.dir / "cursor.waiting" / f"{name}.value"
+        wait_until(lambda: value.exists() and value.stat().st_size == size, "the large job is saved")
+
     def test_more_of_them_wait_than_apply_has_memory_for(self):
         self.begin_with_a_short_log()
         self.start_installer()
@@ -135,7 +139,7 @@ class TrimmedJobs(RestartsTest):
 
     def test_they_outlast_a_crash_of_apply(self):
         def kill(apply):
-            wait_until((self.dir / "cursor.waiting" / "0-3").exists, "the large job is saved")
+            self.wait_until_copied("0-3", 100_019)
             self.wait_until_read()  # An order starts only after the cursor has been saved.
             apply.kill()
             apply.wait()
@@ -154,14 +158,46 @@ class TrimmedJobs(RestartsTest):
         self.start_apply("--accept-gaps")
         self.assert_released("job")
 
-    def test_a_large_value_is_not_copied_while_the_node_has_it(self):
+    def test_a_large_one_outlasts_a_crash_from_before_the_log_has_dropped_it(self):
+        self.begin_with_a_short_log()
         self.start_installer()
-        self.start_apply()
-        table = self.slow_table()
-        self.nodes[0].publish(b": " + b"x" * 100_000, "--to", 8, "--after", table)
-        self.send(message_line(b":", to="8", after=[table]))
-        wait_until((self.dir / "cursor.waiting" / "0-3").exists, "the small job after it is saved")
-        self.assertFalse((self.dir / "cursor.waiting" / "0-2.value").exists())
+        apply = self.start_apply()
+        self.nodes[0].publish(b": " + b"x" * 100_000, "--to", 8, "--after", self.slow_table(), key="job")
+        self.wait_until_copied("0-2", 100_002)
+        self.wait_until_read()
+        apply.kill()
+        apply.wait()
+        self.send(*(message_line(b"", to="7") for _ in range(40)))
+        self.trim(40)
+        self.start_apply("--accept-gaps")
+        self.assert_released("job")
+
+    def crash_beside_a_long_job(self, *options, is_copy):
+        self.begin_with_a_short_log()
+        apply = self.start_apply(*options)
+        line = message_line(until_there_is(self.go), key="long", to="8", id="long")
+        if is_copy:
+            self.nodes[4].publish_lines([line])
+            self.wait_for("long")
+        self.send(line)
+        wait_until((self.dir / "cursor.waiting" / "0-1").exists, "the job is saved")
+        self.trim_all_sent()
+        self.wait_until_read()
+        apply.kill()
+        apply.wait()
+        apply = self.start_apply(*options)
+        self.go.touch()
+        self.send(job("next"))
+        wait_until(lambda: "next" in self.handed() or apply.poll() is not None, "it has gone on")
+        self.assertIsNone(apply.poll())
+
+    def test_a_copy_that_had_joined_a_long_job_is_no_gap_after_a_crash(self):
+        self.crash_beside_a_long_job(is_copy=True)
+        self.assertEqual(self.handed().count("long"), 1)
+
+    def test_a_long_job_is_repeated_if_it_is_to_be(self):
+        self.crash_beside_a_long_job("--repeat-interrupted", is_copy=False)
+        wait_until(lambda: self.handed().count("long") == 2, "it has run again")
 
     def test_a_damaged_copy_is_a_gap(self):
         def end_and_damage(apply):
@@ -172,6 +208,21 @@ class TrimmedJobs(RestartsTest):
         self.assertEqual(self.hold_two_jobs_past_a_restart(end_and_damage).wait(PATIENCE_S), 1)
         self.assertIn(b"--accept-gaps", self.said.read_bytes())
         self.assertNotIn("wrong", self.handed())
+
+    def test_a_success_counts_although_its_result_and_its_order_went_before_the_job_came(self):
+        self.begin_with_a_short_log()
+        self.start_apply()
+        self.send(job("stage"), job("broken", b"exit 3"))
+        wait_until(lambda: (self.outcome(1), self.outcome(2)) == ("succeeded", "failed"), "both have ended")
+        self.send(*(job("", b"printf %200s >&2; exit 1") for _ in range(1800)))
+        wait_until(lambda: len(self.handed()) == 1802, "all have run")
+        self.trim_all_sent()
+        stop([self.node], signal.SIGTERM)
+        start([self.node])
+        self.launch("job", "0:1")
+        self.wait_for("job")
+        wait_until(lambda: self.status_of(2) != "waiting", "`apply` has said that it is past the other")
+        self.assertEqual(self.status_of(2), "failed")
 
     def test_a_success_that_the_node_forgets_during_the_wait_still_counts_after_a_restart(self):
         self.start_installer()
