@@ -58,7 +58,8 @@ class ApprovalFaults(NetworkFaults):
     def deck(self) -> list[tuple[Any, ...]]:
         deck = [(self.readers_fail, "wipe", "cut"), (self.readers_fail, "rollback", "pause"), (self.liars,),
                 (self.owner_fails, "kill"), (self.owner_fails, "wipe"), (self.hand_over_and_back, "pause"),
-                (self.hand_over_and_back, "kill"), (self.blackout,)]
+                (self.hand_over_and_back, "kill"), (self.blackout,), (self.owner_returns_amid_changes, "pause"),
+                (self.owner_returns_amid_changes, "kill")]
         self.rng.shuffle(deck)
         # A thief's alarms stay, and would excuse false ones in later episodes.
         return [(self.go_on,), *deck, (self.thief,)]
@@ -108,6 +109,13 @@ class ApprovalFaults(NetworkFaults):
             self._take_over(no_changes)
             self._read_what_was_taken_over([])
         self.go_on()
+
+    def owner_returns_amid_changes(self, kind: str) -> None:
+        """The client goes on at once on each new owner, so only the key that it leaves alone can show a loss."""
+        for faults in ({self._owner.id: kind}, {}):
+            with self._held(faults), contextlib.ExitStack() as no_changes:
+                self._take_over(no_changes)
+            self.go_on()
 
     def thief(self) -> None:
         """The owner is content with one approval, and a neighbour with its key helps it. It is reinstalled."""

@@ -59,6 +59,7 @@ class HandoverFaults(NetworkFaults):
 
     def deck(self) -> list[tuple[Any, ...]]:
         deck = [(self.planned_take_over,)] * 5 + [(self.standby_leaves,)] * 3 + [(self.writer_fails_over,)] * 2
+        deck += [(self.owner_is_cut_off,)]
         self.rng.shuffle(deck)
         return [*deck, (self.keeper_leaves,), (self.planned_take_over,), (self.owner_is_revoked,)]
 
@@ -67,9 +68,25 @@ class HandoverFaults(NetworkFaults):
         hot = [f"hot-{n}" for n in range(4)]
         streams = [[write for _ in range(rounds) for write in self._writes(topic, hot, 60_000)]
                    for topic, rounds in ((SIGNED, 40), (PLAIN, 5))]
-        with self._written(streams):
+        for stream in streams:  # Each key has an acknowledged value to lose.
+            self._write(self._owner.socket, stream[:len(hot)])
+        with self._written([stream[len(hot):] for stream in streams]):
             time.sleep(self.rng.uniform(0.05, 0.15))
             self._take_over(SIGNED, PLAIN)
+        self._read_all()
+
+    def owner_is_cut_off(self) -> None:
+        """It is then sent values, which it cannot acknowledge. It comes back after a take-over, and takes all back."""
+        names = [f"cut-{next(self._numbers)}" for _ in range(4)]
+        for topic in (SIGNED, PLAIN):
+            self._write(self._owner.socket, self._writes(topic, names, 16))
+        late = [self._writes(topic, names, 16) for topic in (SIGNED, PLAIN)]
+        with contextlib.ExitStack() as writers, self._cut_off([self._owner.id]):
+            writers.enter_context(self._written(late))
+            time.sleep(1)
+            self._take_over(SIGNED, PLAIN)
+        self._read_all()
+        self._take_over(SIGNED, PLAIN)
         self._read_all()
 
     def standby_leaves(self) -> None:

@@ -10,7 +10,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import publisher
@@ -57,7 +57,7 @@ class RetryFaults(NetworkFaults):
 
     def retry_through_a_cut_controller(self) -> None:
         """The first controller dies with a job unanswered. The second is cut off, and lacks the table that it names."""
-        with contextlib.closing(toruscast.ReconnectingPublisher(self._sockets)) as client:
+        with self._lone_publisher() as client:
             with self._cut_off([self._second.id]):
                 job = self._desk.make(TOPIC, self._pair, [], after=self._plan())
                 time.sleep(1)
@@ -69,7 +69,7 @@ class RetryFaults(NetworkFaults):
 
     def jobs_that_name_a_table_fail_over(self) -> None:
         """Their controller is cut off, and so lacks that table."""
-        with contextlib.closing(toruscast.ReconnectingPublisher(self._sockets)) as client:
+        with self._lone_publisher() as client:
             def launch() -> bool:
                 job, since = self._desk.make(TOPIC, self._pair, [], after=plan), time.time()
                 if place := self._try(job, lambda: client.publish(**self._desk.arguments(job), timeout=BOUND_S)):
@@ -163,6 +163,15 @@ class RetryFaults(NetworkFaults):
             while time.time() < end and len(seqs) < 400:
                 list(pool.map(lambda _: [publish(n) for n in range(5)], range(3)))
             list(pool.map(follow, self.cluster.nodes))
+
+    @contextlib.contextmanager
+    def _lone_publisher(self) -> Iterator[Any]:
+        """The steady load rests. It would stall a controller that is cut off, and so tell the publisher to leave."""
+        self.cluster.stop_load()
+        with contextlib.closing(toruscast.ReconnectingPublisher(self._sockets)) as client:
+            time.sleep(2)
+            yield client
+        self.cluster.start_load()
 
     def _plan(self, name: str = "quick") -> tuple[int, int]:
         plan = self._desk.make("plans", [self._keeper.id], [], slot=name)
