@@ -232,24 +232,31 @@ class HandoverFaults(NetworkFaults):
         sent = []
         try:
             for write in writes:
-                mark = record.fingerprint(write.topic, write.key, hashlib.sha256(write.data).hexdigest())
-                for source in self.cluster.controllers:  # Each new owner publishes the keys again.
-                    self._note("send", source=source, fingerprint=mark,
-                               message={"topic": write.topic, "key": write.key, "valid": True, "recurs": True})
+                self._note_sent(write, write.data)
                 self._keys.add((write.topic, write.key))
                 sent.append((write, client.send(write.topic, write.key, write.data,
                                                 approvals=[write.approval] if write.approval else [])))
                 time.sleep(gap_s)
         except toruscast.Error as error:
-            self._note("write", topic=write.topic, key=write.key, number=write.number, outcome="unknown",
-                       error=str(error))
+            self._note_answer(write, "unknown", str(error))
         for write, pending in sent:
             outcome, error = "acknowledged", None
             try:
                 pending.result()
             except toruscast.Error as failure:
                 outcome, error = "refused" if isinstance(failure, toruscast.Refused) else "unknown", str(failure)
-            self._note("write", topic=write.topic, key=write.key, number=write.number, outcome=outcome, error=error)
+            self._note_answer(write, outcome, error)
+
+    def _note_sent(self, write: Write, data: bytes) -> None:
+        mark = record.fingerprint(write.topic, write.key, hashlib.sha256(data).hexdigest())
+        for source in self.cluster.controllers:  # Each new owner publishes the keys again.
+            self._note("send", source=source, fingerprint=mark,
+                       message={"topic": write.topic, "key": write.key, "valid": True, "recurs": True})
+
+    def _note_answer(self, write: Write, outcome: str, error: str | None) -> None:
+        self._note("write", topic=write.topic, key=write.key, number=write.number, outcome=outcome, error=error)
+        if outcome == "unknown":  # An owner that takes the topic back deletes a key that only its late write had set.
+            self._note_sent(write, b"")
 
     @staticmethod
     def _get(node: Node, topic: str, key: str) -> int | str:
