@@ -613,3 +613,4 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - `RoundTrips` gives its key a rival, since only then are the other controllers listed.
 - The four tests of the results that had lost the stop by SIGTERM run with both kinds of departure.
 - The bound on the results' memory stays at 3.9 MiB. What had raised it from 2.6 were fixes: 4,096 running orders in place of 1,024, the held orders, and the saved key filters.
+- Five tests of waits ask for a verdict only once the node's first second is over, in which it now answers "waiting".

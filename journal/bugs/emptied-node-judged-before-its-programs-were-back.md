@@ -8,6 +8,6 @@
 
 **Fix.** A node that has run before, and starts without a record of any `apply`, answers "waiting" for its first 5 s. That is the time that it already gave known programs to come back. The first version left results out, and another model had `--wait applied` succeed on one program while a second still ran. A success now shows as *running* for that time.
 
-**Cost.** On a reimaged node, a job with `--after` starts no sooner than 5 s after the daemon. A program that stays away for longer is still unknown, and so is one that began after the backup from which a node was restored.
+**Cost.** On a reimaged node, a job with `--after` starts no sooner than 5 s after the daemon. After any other start it waits 1 s, since the same model showed the fault on a node that was restored from before an installer began. A program that stays away for longer is still unknown, and results are not held back for that second.
 
 **Tests.** `OrderStatus.AnEmptiedNodeConfirmsNothingUntilAllProgramsCanBeBack`, and `Seeding.test_an_emptied_node_gives_no_verdict_before_its_programs_are_back`.

@@ -6,6 +6,6 @@
 
 **Cause.** A fence is an index, and an order has a seq. Only the log told where the successor's seqs begin, and a reimaged node's log begins after the waiting order.
 
-**Fix.** `apply` asks while orders are held too, and keeps the answer in its cursor.
+**Fix.** `apply` asks while orders are held too, and keeps the answer in its cursor. The first version kept it only for the latest fence, which another model defeated with a second revocation. That case has no test of its own.
 
 **Test.** `test_a_successors_order_that_outlasts_the_log_and_a_reimage_is_not_taken_for_the_attackers`.

@@ -201,11 +201,8 @@ Result<> CursorFile::load() try {
     places[source_of(each)].in_doubt_until.value = each.at("seq");
   for (const Json& each : json.value("unread_ids", Json::array()))
     places[source_of(each)].unread_ids_until.value = each.at("seq");
-  for (const Json& each : json.value("past_fences", Json::array())) {
-    auto& [fence, seq] = places[source_of(each)].past_fence;
-    fence.value = each.at("index");
-    seq.value = each.at("seq");
-  }
+  for (const Json& each : json.value("past_fences", Json::array()))
+    places[source_of(each)].past_fences[each.at("number")].value = each.at("seq");
   for (const Json& each : json.value("passed_entries", Json::array())) {
     auto& [index, seq] = places[source_of(each)].passed_entry;
     index.value = each.at("index");
@@ -284,8 +281,8 @@ Result<> CursorFile::save() {
       add("anchors", {{"entry", to_string(place.anchor)}});
     if (const auto [index, seq] = place.passed_entry; index > Index())
       add("passed_entries", {{"index", index.value}, {"seq", seq.value}});
-    if (const auto [fence, seq] = place.past_fence; seq > Seq())
-      add("past_fences", {{"index", fence.value}, {"seq", seq.value}});
+    for (const auto& [number, seq] : place.past_fences)
+      add("past_fences", {{"number", number}, {"seq", seq.value}});
     if (place.unread_ids_until > Seq()) add("unread_ids", {{"seq", place.unread_ids_until.value}});
     // Orders have finished behind one that has not, and must not run again with it.
     if (place.last_finished > place.after()) {

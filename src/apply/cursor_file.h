@@ -59,9 +59,9 @@ struct Place {
   // The latest entry of which the cursor is known to have passed every message, and its last seq.
   // The log may have lost that entry by the time that its successor leaves seqs out.
   std::pair<Index, Seq> passed_entry;
-  // The latest fence, and a seq from which on every message is known to be a successor's. A node
+  // For the source's Nth fence, a seq from which on every message is known to be past it. A node
   // that is reimaged later knows that only of the messages in its log.
-  std::pair<Index, Seq> past_fence;
+  std::map<uint64_t, Seq> past_fences;
   // The cursor has begun at this seq, and lacks the ids of the logged orders up to it. Otherwise 0.
   Seq unread_ids_until;
   std::map<std::string, NoOrders> no_orders;  // by topic

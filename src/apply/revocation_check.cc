@@ -12,6 +12,9 @@ constexpr Duration kRevocationsStaleAfter = 100ms;
 // answer lasts as long as it has taken, up to this, or `apply` would do little but wait for it.
 constexpr Duration kRevocationsOldAfter = 1s;
 
+// A source has one such range for each fence, oldest first.
+bool is_fenced(const WithheldValues& range) { return range.last_seq != Seq(UINT64_MAX); }
+
 }  // namespace
 
 RevocationStep revocation_step(const reply::Streams& description, Source source) {
@@ -20,7 +23,7 @@ RevocationStep revocation_step(const reply::Streams& description, Source source)
     if (revoked == source) step.fence = fence;
   }
   for (const WithheldValues& range : description.withheld.value)
-    step.awaits_fence |= range.source == source && range.last_seq == Seq(UINT64_MAX);
+    step.awaits_fence |= range.source == source && !is_fenced(range);
   return step;
 }
 
@@ -34,11 +37,13 @@ void RevocationCheck::refresh() {
   for (const auto& [source, fence] : description.fences.value) {
     const auto place = cursor_.places.find(source);
     if (place == cursor_.places.end()) continue;
-    auto& [known_fence, first_seq] = place->second.past_fence;
-    if (known_fence == fence && first_seq > Seq()) continue;
-    const auto first = client::find_entry(socket_, {source, fence + 1});
-    known_fence = fence;
-    first_seq = first ? first->first_seq : Seq();
+    const uint64_t number =
+        std::ranges::count_if(description.withheld_orders.value, [&](const WithheldValues& range) {
+          return range.source == place->first && is_fenced(range);
+        });
+    if (place->second.past_fences.contains(number)) continue;
+    if (const auto first = client::find_entry(socket_, {source, fence + 1}))
+      place->second.past_fences[number] = first->first_seq;
   }
   // A range ends with the log, so the answer does not cover what a node has yet to fetch.
   const bool lacks_a_fence = std::ranges::any_of(description.streams, [&](const auto& stream) {
@@ -57,13 +62,18 @@ bool RevocationCheck::is_old() const {
 }
 
 bool RevocationCheck::withholds(MessageName order) const {
-  const auto [fence, first_seq] = cursor_.places.at(order.first).past_fence;
-  const bool is_past_fence =
-      fence == step(order.first).fence && first_seq > Seq() && order.second >= first_seq;
-  return std::ranges::any_of(description_.withheld_orders.value, [&](const WithheldValues& range) {
-    return range.source == order.first && range.after < order.second &&
-           order.second <= range.last_seq && (range.is_exact || !is_past_fence);
-  });
+  const auto& [source, seq] = order;
+  uint64_t fences_passed = 0;
+  for (const auto& [number, first_seq] : cursor_.places.at(source).past_fences) {
+    if (seq >= first_seq) fences_passed = number;
+  }
+  uint64_t number = 0;
+  for (const WithheldValues& range : description_.withheld_orders.value) {
+    if (range.source != source) continue;
+    const bool is_past = is_fenced(range) && ++number <= fences_passed;
+    if (range.after < seq && seq <= range.last_seq && (range.is_exact || !is_past)) return true;
+  }
+  return false;
 }
 
 }  // namespace toruscast::cli

@@ -240,8 +240,8 @@ void Replica::start(Store& store, Links& links, Time now) {
   const auto has_entries = [this](const Controller& each) {
     return log_->delivered(each.source) > Seq();
   };
-  if (has_lost_disk_ || std::ranges::any_of(settings_.controllers, has_entries))
-    result_store_.note_earlier_life();
+  result_store_.await_appliers(!has_lost_disk_ &&
+                               std::ranges::none_of(settings_.controllers, has_entries));
   logged_results_ = std::make_unique<results::LoggedResults>(result_store_, *log_);
   result_service_ =
       std::make_unique<results::ResultService>(settings_, node_->links(), *logged_results_);

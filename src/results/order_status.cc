@@ -151,7 +151,7 @@ NodeResult ResultStore::result_of(const Order& order) const {
       worst = std::move(result);
   }
   // A program that has yet to come back may still be at work on it.
-  if (may_lack_appliers_ && worst && worst->outcome == Outcome::kSucceeded)
+  if (has_lost_record_ && worst && worst->outcome == Outcome::kSucceeded)
     return {Outcome::kRunning};
   return worst.value_or(NodeResult{Outcome::kNoApply});
 }

@@ -122,7 +122,8 @@ void ResultStore::set_boot_id(uint64_t boot_id, Time now) {
 void ResultStore::set_clock(Time now, WallTime wall_time) {
   clock_zero_ = wall_time - (now - Time());
   if (!first_turn_at_) first_turn_at_ = now;
-  if (now >= *first_turn_at_ + kReconnectWithin) may_lack_appliers_ = false;
+  if (now >= *first_turn_at_ + (has_lost_record_ ? kReconnectWithin : kUsuallyBackWithin))
+    may_lack_appliers_ = has_lost_record_ = false;
   if (now < next_lasting_stop_at_) return;
   next_lasting_stop_at_ = Time::max();
   for (auto& [name, applier] : appliers_) {
@@ -305,7 +306,7 @@ void ResultStore::report(const ApplierName& name, Report report, Time now) {
 }
 
 bool ResultStore::is_unanimous(const ApplierName& name, const Report& report) const {
-  if (report.covers_deletions || !report.key_text || may_lack_appliers_) return false;
+  if (report.covers_deletions || !report.key_text || has_lost_record_) return false;
   return std::ranges::all_of(appliers_of(name.topic), [&](const auto& each) {
     if (each.first == name) return true;
     const Finished* finished = each.second.find(id_of(report));

@@ -83,6 +83,8 @@ class ResultStore final : public RecordStore {
   static constexpr Duration kSilentAfter = 10s;
   // After the daemon's start, the appliers have this long to connect again.
   static constexpr Duration kReconnectWithin = 5s;
+  // A program that runs tries to connect four times in this.
+  static constexpr Duration kUsuallyBackWithin = 1s;
   static constexpr size_t kFailuresInARow = 5;
   // Long enough for monitoring to see it. The warning then ends without an operator.
   static constexpr Duration kWarnOfInterruptionFor = 10min;
@@ -108,10 +110,13 @@ class ResultStore final : public RecordStore {
   // log has gone back, and those seqs may come to mean other messages.
   void start(const std::function<Seq(Source)>& delivered, Time now);
 
-  // Call it after start(), unless this is the node's first. A store without a record may have lost
-  // it under programs that still run, and those come back one by one.
-  void note_earlier_life() { may_lack_appliers_ = appliers_.empty(); }
-  // While this holds, no verdict may rest on which appliers there are.
+  // Call it after start(). The record may be old, or lost unless the node is new, under programs
+  // that still run. Those come back one by one.
+  void await_appliers(bool is_new_node) {
+    may_lack_appliers_ = true;
+    has_lost_record_ = appliers_.empty() && !is_new_node;
+  }
+  // While this holds, no verdict on a wait may rest on which appliers there are.
   bool may_lack_appliers() const { return may_lack_appliers_; }
 
   // Call it after start(). The id changes when the host or the container restarts, and is 0 if it
@@ -300,6 +305,7 @@ class ResultStore final : public RecordStore {
   std::map<std::string, RunCounts> counts_by_topic_;  // of at most kMaxAppliers topics
   WallTime clock_zero_;                               // when the steady clock began
   bool may_lack_appliers_ = false;
+  bool has_lost_record_ = false;
   std::optional<Time> first_turn_at_;
   uint64_t boot_id_ = 0;
   Time next_lasting_stop_at_ = Time::max();

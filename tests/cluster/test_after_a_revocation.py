@@ -4,10 +4,10 @@ import unittest
 
 from faults import wipe
 from harness import wait_until
-from scripted_client import toruscast
 from test_deletions_after_a_fence import FenceTest
 from test_monitoring import CRITICAL, wait_for_check
 from test_site import INVENTORY
+from verdicts import verdict_on
 
 
 class RevokedOwner(FenceTest):
@@ -31,7 +31,7 @@ class RevokedOwner(FenceTest):
 
     def test_a_successors_table_still_counts_once_it_is_replaced_and_trimmed(self):
         def status():
-            return toruscast.prerequisites([(0, named)], self.reader.socket)[0]
+            return verdict_on((0, named), self.reader)
 
         self.revoke(self.put(self.revoked, "table", "policy"))
         self.spawn("apply", "--socket", self.reader.socket, "--topic", "policy", "--cursor", self.dir / "cursor",

@@ -6,7 +6,7 @@ import unittest
 from faults import start, stop
 from harness import ClusterTest, wait_until
 from manifests import change_manifest, controller_setting
-from scripted_client import toruscast
+from verdicts import verdict_on
 
 
 class LateTable(ClusterTest):
@@ -21,7 +21,7 @@ class LateTable(ClusterTest):
 
     def verdict_on_a_late_value_of(self, key):
         def status_of(seq):
-            return toruscast.prerequisites([(0, seq)], node.socket)[0].status
+            return verdict_on((0, seq), node).status
 
         owner, standby, node = self.nodes[0], self.nodes[42], self.nodes[26]
         change_manifest(self, controller_setting(0, topics=["tables"], state_topics=["tables"]),

@@ -8,11 +8,12 @@ from harness import PATIENCE_S, succeed, wait_until
 from manifests import change_manifest, controller_setting, push, setting, sign
 from test_orders import job, toruscast, until_there_is
 from test_waiting_orders import WaitingTest
+from verdicts import verdict_on
 
 
 class Values(WaitingTest):
     def status_of(self, name):
-        return toruscast.prerequisites([tuple(map(int, name.split(":")))], self.node.socket)[0].status
+        return verdict_on(tuple(map(int, name.split(":"))), self.node).status
 
     def test_a_value_that_lacks_approvals_is_not_applied(self):
         self.TABLES = "tables"

@@ -10,6 +10,7 @@ from harness import PATIENCE_S, run, succeed, wait_until
 from manifests import change_manifest, controller_setting, manifest_version, push, sign
 from test_orders import toruscast, until_there_is
 from test_waiting_orders import WaitingTest
+from verdicts import verdict_on
 
 KEEPS_TABLES = {"topics": ["launch", "tables"], "state_topics": ["tables"]}
 STANDS_BY = {"topics": ["launch"], "state_topics": [], "standby_topics": ["tables"]}
@@ -19,7 +20,7 @@ class OtherOwners(WaitingTest):
     TABLES = "tables"
 
     def status_of(self, source, seq):
-        return toruscast.prerequisites([(source, seq)], self.node.socket)[0].status
+        return verdict_on((source, seq), self.node).status
 
     def start_remover(self):
         """Its program notes each key, and ends a deletion only once the file `go` exists."""

@@ -11,6 +11,7 @@ from faults import copy_folder, start, stop, wipe
 from harness import BIN, PATIENCE_S, message_line, wait_until
 from test_orders import job, toruscast, until_there_is
 from test_waiting_orders import WaitingTest
+from verdicts import verdict_on
 
 
 class RestartsTest(WaitingTest):
@@ -19,7 +20,7 @@ class RestartsTest(WaitingTest):
         return group.outcome
 
     def status_of(self, seq):
-        return toruscast.prerequisites([(0, seq)], self.node.socket)[0].status
+        return verdict_on((0, seq), self.node).status
 
     def start_other(self, name, topic, program):
         return self.spawn("apply", "--socket", self.node.socket, "--topic", topic, "--cursor", self.dir / name,

@@ -188,13 +188,23 @@ TEST_F(OrderStatus, AFailureThatIsToBeTriedAgainEndsNoWaitUntilItsProgramGivesUp
 }
 
 TEST_F(OrderStatus, AnEmptiedNodeConfirmsNothingUntilAllProgramsCanBeBack) {
-  store->note_earlier_life();
+  store->await_appliers(/*is_new_node=*/false);
   store->set_clock(now, WallTime());
   connect(kFirst);
   report(kFirst, 1, kSucceeded);
   EXPECT_EQ(outcome(1), kRunning);
   store->set_clock(now + ResultStore::kReconnectWithin, WallTime());
   EXPECT_EQ(outcome(1), kSucceeded);
+}
+
+TEST_F(OrderStatus, ARecordMayBeOldUntilTheProgramsAreUsuallyBack) {
+  connect(kFirst);
+  restart_daemon();
+  store->await_appliers(/*is_new_node=*/false);
+  store->set_clock(now, WallTime());
+  EXPECT_TRUE(store->may_lack_appliers());
+  store->set_clock(now + ResultStore::kUsuallyBackWithin, WallTime());
+  EXPECT_FALSE(store->may_lack_appliers());
 }
 
 TEST_F(OrderStatus, AFailureStandsWhenItsProgramStops) {
