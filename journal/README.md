@@ -123,6 +123,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [commits-on-a-busy-disk](commits-on-a-busy-disk.md) | Asynchronous commits on a busy disk | Stands, but commits are [no longer spaced](ways-to-commit.md). |
 | [ways-to-commit](ways-to-commit.md) | Two ways to commit | Stands. |
 | [reading-back](reading-back.md) | What a slow disk reads back, and for whom | Stands. |
+| [waiting-for-room](waiting-for-room.md) | What a node does when its disk is full | Stands. |
 
 ### Links, turns and CPU (`src/net`, `src/replica`, `src/daemon`)
 
@@ -277,20 +278,12 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 
 - [abandoned-publish-evicted-orders](bugs/abandoned-publish-evicted-orders.md): An abandoned publish evicted old large orders from a small disk
 - [apply-orders-beside-state](bugs/apply-orders-beside-state.md): `apply` skipped in silence the orders of a controller that was given a state topic while it was stopped
-- [cancelled-job-left-its-order](bugs/cancelled-job-left-its-order.md): A cancelled Slurm job left its order behind
 - [default-rates](bugs/default-rates.md): The default rates guarantee almost no retention, and `check` did not say so
-- [deletion-missed-after-a-fence](bugs/deletion-missed-after-a-fence.md): `apply --deletions` missed a deletion after a revocation
-- [false-stamp-blocks-the-successor](bugs/false-stamp-blocks-the-successor.md): After a false stamp and a named good seq, no node was ready and the successor refused its topics
 - [fence-waits-for-a-third-holder](bugs/fence-waits-for-a-third-holder.md): A fence waits for an operator after the neighbours of a compromised controller have restarted
-- [key-filter-beside-an-old-daemon](bugs/key-filter-beside-an-old-daemon.md): `apply --key` hands nothing over beside a daemon of 0.3.0
 - [large-values-passed-their-limit](bugs/large-values-passed-their-limit.md): Large values that came together stayed past `retain_value_bytes`
-- [late-write-of-a-cut-off-owner](bugs/late-write-of-a-cut-off-owner.md): The late write of an owner that was cut off takes an approved value out of force (open)
-- [liar-hides-a-corrupting-cable](bugs/liar-hides-a-corrupting-cable.md): A liar nearby hides a corrupting cable from `torus` and `check`
 - [lock-beside-a-reimaged-neighbour](bugs/lock-beside-a-reimaged-neighbour.md): A controller stays `recovering` beside one dead and one reimaged neighbour, if a third is locked
 - [log-passes-retain-bytes](bugs/log-passes-retain-bytes.md): A busy log passed `retain_bytes`
 - [lost-lock-spreads](bugs/lost-lock-spreads.md): A controller's restart waited for the operator, after its neighbours had taken over a lock that had lost
-- [lost-ranks-let-an-older-value-back](bugs/lost-ranks-let-an-older-value-back.md): Lost ranks can let an older approved value back (open)
-- [part-of-an-approved-transaction](bugs/part-of-an-approved-transaction.md): Part of an approved transaction can be published alone (open)
 - [passed-descriptors](bugs/passed-descriptors.md): A local reader could freeze the daemon with a passed descriptor
 - [plane-strands-an-entry](bugs/plane-strands-an-entry.md): A plane that is cut off in the middle of an entry leaves the rest unready
 - [promise-strands-acknowledged-messages](bugs/promise-strands-acknowledged-messages.md): An acknowledged message reached no node after a start of its controller that died with its promises
@@ -298,15 +291,12 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 - [reimage-doubts-orders-between-two-outages](bugs/reimage-doubts-orders-between-two-outages.md): After a reimage, a controller doubted the orders between two outages
 - [restart-among-rival-locks](bugs/restart-among-rival-locks.md): A controller that has equivocated stays `recovering` after an honest restart, if a neighbour restarted meanwhile
 - [restart-beside-two-faults](bugs/restart-beside-two-faults.md): A stream stops if a neighbour of its controller restarts while two others are faulty
-- [rival-queued-revocations](bugs/rival-queued-revocations.md): Of two rival revocations behind a waiting fence, each stopped its controller only on some nodes
 - [slow-links-half-used](bugs/slow-links-half-used.md): One controller used only half of a slow link, and that link's queue was twice its least window
 - [small-values-starved-a-large-one](bugs/small-values-starved-a-large-one.md): A stream of small values starved a larger one
 - [state-holds-trim-disk-fills](bugs/state-holds-trim-disk-fills.md): One new state value stopped all trimming, a small disk filled, and the daemon never started again
 - [statements-starved-slow-links](bugs/statements-starved-slow-links.md): The sentinels' statements starved slow links
 - [stranded-on-three-sentinels](bugs/stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
-- [takeovers-of-approved-topics](bugs/takeovers-of-approved-topics.md): Takeovers of topics that need approvals
 - [too-many-closing-entries](bugs/too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
-- [waiting-orders-held-evicted-values](bugs/waiting-orders-held-evicted-values.md): Large orders that wait in `apply` keep their room
 - [younger-keeper-refuses-absence](bugs/younger-keeper-refuses-absence.md): A younger keeper of a shared topic refuses a bare `KEY=0`
 
 ### Fixed as far as any rule can
@@ -384,6 +374,9 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [small-segments-fill-a-small-disk](bugs/small-segments-fill-a-small-disk.md): A log with small segments filled a small disk while its node caught up
 - [stall-outlasted-its-cause](bugs/stall-outlasted-its-cause.md): A short stall of a disk became a lasting lag, and then a gap
 - [unreadable-sector](bugs/unreadable-sector.md): One unreadable sector ended a daemon, and it never started again
+- [forced-trim-forgot-publish-ids](bugs/forced-trim-forgot-publish-ids.md): A controller on a full disk forgot publish ids, and sent retries again.
+- [full-disk-stopped-the-daemon](bugs/full-disk-stopped-the-daemon.md): A full disk stopped the daemon, and could keep it from starting.
+- [state-chore-held-up-the-next-segment](bugs/state-chore-held-up-the-next-segment.md): Saving large values of the state made slow nodes stand still, and skip.
 
 ### Fixed: overload
 
@@ -414,6 +407,12 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [stalls-on-the-way-to-the-bulk-path](bugs/stalls-on-the-way-to-the-bulk-path.md): Nodes stalled for a tick or two on their way onto the bulk path
 - [timer-fired-early](bugs/timer-fired-early.md): A timer was given a time in the future
 - [very-slow-links-wasted](bugs/very-slow-links-wasted.md): Behind very slow links, a node wasted most of them beside three controllers, and fell past retention
+- [age-overtook-a-slow-node](bugs/age-overtook-a-slow-node.md): The limit on age overtook nodes that were advancing.
+- [each-start-brought-new-credit](bugs/each-start-brought-new-credit.md): Each start of a controller brought new credit.
+- [guarantees-outran-slow-nodes](bugs/guarantees-outran-slow-nodes.md): The guaranteed rates alone outran slow nodes.
+- [paused-controller-blamed-the-nodes](bugs/paused-controller-blamed-the-nodes.md): A controller that was paused blamed the nodes for its own silence.
+- [restart-let-waiting-values-pass](bugs/restart-let-waiting-values-pass.md): A restart let every large value pass that was waiting.
+- [bare-connections-kept-the-daemon-busy](bugs/bare-connections-kept-the-daemon-busy.md): Bare connections to the link port kept the daemon busy.
 
 ### Fixed: the quorum and readiness
 
@@ -503,6 +502,9 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [starved-subscribers](bugs/starved-subscribers.md): Retention took messages from a subscriber that read at once
 - [unread-answers-dropped](bugs/unread-answers-dropped.md): A `ReconnectingPublisher` threw away answers that had arrived
 - [waiting-publishes-fill-the-memory](bugs/waiting-publishes-fill-the-memory.md): `publish --max-wait` blocked for a whole outage
+- [fail-over-sent-a-value-again](bugs/fail-over-sent-a-value-again.md): A publisher that failed over sent a value again.
+- [timeout-ignored-at-a-large-value](bugs/timeout-ignored-at-a-large-value.md): `next(timeout)` blocked for five minutes at a large value.
+- [value-put-back-was-taken-for-a-retry](bugs/value-put-back-was-taken-for-a-retry.md): A value that was read and published again restored nothing.
 
 ### Fixed: the manifest and configs
 
@@ -568,6 +570,11 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [wait-hides-a-node-with-a-gap](bugs/wait-hides-a-node-with-a-gap.md): `publish --wait` did not confirm a node that had the message, and a gap after it
 - [without-on-odd-links](bugs/without-on-odd-links.md): With an odd number of links, `check --without` cleared an outage beside which a controller could not restart
 - [without-says-ok](bugs/without-says-ok.md): `check --without` said OK, and eight healthy nodes then stalled
+- [out-replaced-what-it-named](bugs/out-replaced-what-it-named.md): `--out` replaced whatever it named.
+- [outages-fired-no-alert](bugs/outages-fired-no-alert.md): Outages fired no alert.
+- [small-slips-of-the-commands](bugs/small-slips-of-the-commands.md): Small slips of the commands and the guides.
+- [stranded-entry-failed-the-health-check](bugs/stranded-entry-failed-the-health-check.md): A stranded entry failed the health check of sound nodes.
+- [liar-hides-a-corrupting-cable](bugs/liar-hides-a-corrupting-cable.md): A liar nearby hid a corrupting cable from `torus` and `check`.
 
 ### Fixed: publish ids and retries
 
@@ -669,6 +676,17 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [wait-within-a-wait-saved-no-job](bugs/wait-within-a-wait-saved-no-job.md): An ended job was not saved while `apply` waited within another wait
 - [waiting-job-dropped-at-a-reconnection](bugs/waiting-job-dropped-at-a-reconnection.md): A pause of the daemon made `apply` drop a waiting job
 - [waiting-orders-were-lost-with-the-log](bugs/waiting-orders-were-lost-with-the-log.md): Waiting orders were lost once the log had dropped them
+- [apply-fell-behind-its-node](bugs/apply-fell-behind-its-node.md): `apply` fell ever further behind on a node that was short of cores.
+- [emptied-node-judged-before-its-programs-were-back](bugs/emptied-node-judged-before-its-programs-were-back.md): An emptied node judged a wait before its programs were back.
+- [false-gap-beside-a-long-job](bugs/false-gap-beside-a-long-job.md): After a crash beside a long job, `apply` stopped at a false gap.
+- [job-failed-for-a-dropped-success](bugs/job-failed-for-a-dropped-success.md): A job failed because the success of its prerequisite had been dropped.
+- [results-that-changed-or-never-came](bugs/results-that-changed-or-never-came.md): A failure became *interrupted*, a retry was hidden, and an order was pending for ever.
+- [successors-order-taken-for-the-attackers](bugs/successors-order-taken-for-the-attackers.md): A successor's waiting order was taken for the attacker's.
+- [waiting-large-job-was-lost](bugs/waiting-large-job-was-lost.md): A large job that waited was lost in a crash, and its copy held up `apply`.
+- [one-run-as-root-locked-apply-out](bugs/one-run-as-root-locked-apply-out.md): One run as root locked `apply` out.
+- [key-filter-beside-an-old-daemon](bugs/key-filter-beside-an-old-daemon.md): `apply --key` handed nothing over beside a daemon of 0.3.0.
+- [waiting-orders-held-evicted-values](bugs/waiting-orders-held-evicted-values.md): Large orders that waited in `apply` kept the node's room.
+- [deletion-missed-after-a-fence](bugs/deletion-missed-after-a-fence.md): `apply --deletions` missed a deletion after a revocation.
 
 ### Fixed: large values
 
@@ -718,6 +736,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [waiting-order-ran-damaged](bugs/waiting-order-ran-damaged.md): A large order that was damaged while it waited ran with the wrong bytes
 - [waiting-orders-used-up-descriptors](bugs/waiting-orders-used-up-descriptors.md): Waiting large orders used up the descriptors of `apply`
 - [waiting-value-counted-as-idle](bugs/waiting-value-counted-as-idle.md): Nodes that returned gave up large orders, or were ready without them
+- [gap-for-a-value-that-came](bugs/gap-for-a-value-that-came.md): A short lack of room gave a live subscriber a final gap.
 
 ### Fixed: revocations and keys
 
@@ -771,6 +790,11 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [successor-lost-its-topic-with-its-last-key](bugs/successor-lost-its-topic-with-its-last-key.md): A successor lost its topic by deleting its last key
 - [withdrawn-good-seq-lost-the-successors-keys](bugs/withdrawn-good-seq-lost-the-successors-keys.md): Withdrawing a good seq lost the successor's own keys
 - [withheld-state-came-by-default](bugs/withheld-state-came-by-default.md): Programs that did not test `is_withheld` still acted on an attacker's state
+- [good-seq-divided-a-transaction](bugs/good-seq-divided-a-transaction.md): A good seq inside a transaction put half of it into force.
+- [no-good-seq-without-state](bugs/no-good-seq-without-state.md): A controller without state could not be given a good seq in a stop.
+- [one-controller-kept-all-unready](bugs/one-controller-kept-all-unready.md): One compromised controller kept every node from being ready.
+- [rival-queued-revocations](bugs/rival-queued-revocations.md): Of two rival revocations behind a waiting fence, each stopped its controller only on some nodes.
+- [false-stamp-blocks-the-successor](bugs/false-stamp-blocks-the-successor.md): After a false stamp and a named good seq, no node was ready and the successor refused its topics.
 
 ### Fixed: renumbering
 
@@ -798,6 +822,8 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [undrained-renumbering](bugs/undrained-renumbering.md): A renumbering without draining lost acknowledged messages, and used their seqs again
 - [way-back-forks](bugs/way-back-forks.md): The way back from a renumbering forked the stream of a controller that had been drained
 - [way-back-loses-a-key](bugs/way-back-loses-a-key.md): The way back from a renumbering lost the signing key of a controller that the renumbering had added
+- [moved-source-forgot-a-dead-apply](bugs/moved-source-forgot-a-dead-apply.md): Moving a source made its new host forget a dead `apply`.
+- [renumbering-forgot-whom-a-job-was-for](bugs/renumbering-forgot-whom-a-job-was-for.md): A renumbering made `apply` and the node forget whom a job was for.
 
 ### Fixed: standby controllers
 
@@ -830,6 +856,11 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [two-keepers-both-took-the-lock](bugs/two-keepers-both-took-the-lock.md): Two controllers of one topic both met `--if lock=0`
 - [unapproved-deletion-was-passed-in-silence](bugs/unapproved-deletion-was-passed-in-silence.md): A deletion from before approvals were required was passed over in silence
 - [withheld-keys-blocked-a-takeover](bugs/withheld-keys-blocked-a-takeover.md): An attacker's keys kept a standby from taking the topic over
+- [forced-takeover-erased-values](bugs/forced-takeover-erased-values.md): A takeover under a forced quorum erased values that a true quorum had acknowledged.
+- [late-write-of-a-cut-off-owner](bugs/late-write-of-a-cut-off-owner.md): The late write of an owner that was cut off took an approved value out of force.
+- [lost-ranks-let-an-older-value-back](bugs/lost-ranks-let-an-older-value-back.md): Lost ranks let an older approved value back.
+- [part-of-an-approved-transaction](bugs/part-of-an-approved-transaction.md): Part of an approved transaction could be published alone.
+- [takeovers-of-approved-topics](bugs/takeovers-of-approved-topics.md): Takeovers of topics that need approvals.
 
 ### Fixed: rollouts
 
@@ -860,6 +891,8 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [routes-of-an-expired-table-stayed-away](bugs/routes-of-an-expired-table-stayed-away.md): The routes of an expired or contested table stayed away after a link flap
 - [routes-rejected-at-boot](bugs/routes-rejected-at-boot.md): A routing table that had passed its rollout was rejected at the next boot
 - [routes-rejected-table](bugs/routes-rejected-table.md): The routes example put part of a rejected table in force at every retry, and a kill left it there
+- [units-failed-under-systemd](bugs/units-failed-under-systemd.md): The units and the manual failed under a real systemd.
+- [cancelled-job-left-its-order](bugs/cancelled-job-left-its-order.md): A cancelled Slurm job left its order behind.
 
 ### Fixed: the tests
 
