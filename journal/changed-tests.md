@@ -614,3 +614,5 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - The four tests of the results that had lost the stop by SIGTERM run with both kinds of departure.
 - The bound on the results' memory stays at 3.9 MiB. What had raised it from 2.6 were fixes: 4,096 running orders in place of 1,024, the held orders, and the saved key filters.
 - Five tests of waits ask for a verdict only once the node's first second is over, in which it now answers "waiting".
+- `EvictedOrder` had come to wait for a quorum before its retry. It now retries at once again, which must fail, and then also after that wait, for the exact reason.
+- `GivesWayToAnotherValueThatNeedsItsRoom` again demands that the lapsed value stays on the small disk, until its room is needed. It also demands that every other node keeps it, and that all get it if its message comes after all.

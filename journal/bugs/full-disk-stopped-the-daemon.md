@@ -6,7 +6,9 @@
 
 **Cause.** A lack of room counted as a failure of the disk. The free space was measured only beside the node's own files. And a reader took any refusal of a value for final.
 
-**Fix.** [The node waits for room, and makes what it can.](../waiting-for-room.md) `status`, `check` and the metric `disk_full` say so. The disk is measured every 2 s. Readers wait for a large order while the disk has less free than the log's margin.
+**Fix.** [The node waits for room, and makes what it can.](../waiting-for-room.md) `status`, `check` and the metric `disk_full` say so. The disk is measured every 2 s. Readers wait for a large order while the disk has less free than the log's margin, until there is room or the operator runs `skip-gap`.
+
+Another model then found that a small disk may never have that margin free, so one oversized order held its readers for good. They now wait only if the value would fit without other programs' files.
 
 **Cost.** That page lists it.
 

@@ -243,8 +243,7 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
            fmt::format("the disk has no room for a value of {:.1f} MiB: it has {:.1f} MiB free, "
                        "and {:.1f} MiB is all that is left of the half which large values may "
                        "take",
-                       in_mib(size), in_mib(outcome.free_bytes), in_mib(most)),
-           /*is_disk_full=*/outcome.free_bytes < log.margin_bytes);
+                       in_mib(size), in_mib(outcome.free_bytes), in_mib(most)), outcome.free_bytes);
   }
 }
 
@@ -302,8 +301,7 @@ void Allocator::review(uint64_t free_bytes) {
     refuse(*unpromised,
            fmt::format("the disk has no room for a value of {:.1f} MiB: other files "
                        "have grown, and left {:.1f} MiB free",
-                       in_mib(unpromised->ref.size), in_mib(free_bytes)),
-           /*is_disk_full=*/true);
+                       in_mib(unpromised->ref.size), in_mib(free_bytes)), free_bytes);
     review_at_ = {};
   } else if (is_short && drop_lapsed()) {
     review_at_ = {};
@@ -334,7 +332,13 @@ void Allocator::note_shortage(bool is_short, uint64_t log_cap_bytes) {
   host_.cap_log(is_overdue ? 0 : shortage_->log_cap_bytes);
 }
 
-void Allocator::refuse(const BlobId& id, std::string reason, bool is_disk_full) {
+void Allocator::refuse(const BlobId& id, std::string reason, uint64_t free_bytes) {
+  // A small disk may never have its margin free, and then nobody is going to make room.
+  const BlobHost::LogRoom log = host_.log_room();
+  const uint64_t values = total_.state + id.ref.size;
+  const uint64_t for_log = std::min(log.bytes, log.least_bytes) + log.margin_bytes;
+  const bool is_disk_full =
+      free_bytes < log.margin_bytes && values + std::max(values, for_log) <= log.disk_bytes;
   cancel(id);
   store_.refuse(id, std::move(reason), is_disk_full);
 }

@@ -85,7 +85,7 @@ class Allocator {
   void review(uint64_t free_bytes);
   bool drop_lapsed();
   void note_shortage(bool is_short, uint64_t log_cap_bytes);
-  void refuse(const BlobId& id, std::string reason, bool is_disk_full = false);
+  void refuse(const BlobId& id, std::string reason, uint64_t free_bytes = UINT64_MAX);
 
   BlobStore& store_;
   BlobDisk& disk_;

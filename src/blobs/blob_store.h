@@ -41,6 +41,7 @@ class BlobHost {
     uint64_t bytes = 0;         // that the log has on the disk
     uint64_t least_bytes = 0;   // to which it can shrink
     uint64_t margin_bytes = 0;  // that it needs to be free
+    uint64_t disk_bytes = 0;    // of the whole file system, if it tells
   };
   virtual LogRoom log_room() const = 0;
   // Has the log trim itself as if the disk had only so much free.
@@ -103,7 +104,7 @@ struct Blob {
   Time served_at = Time::min();     // when a neighbour last had a chunk read
   // Why the disk cannot take it, if the last try has shown that.
   std::string refusal;
-  // The refusal says nothing of this blob, since the disk has room for none. Readers wait for it.
+  // Other programs have filled a disk that could hold it. Readers wait for it, and get no gap.
   bool is_disk_full = false;
   std::optional<Time> refused_since;  // its first refusal since it was last stored
 

@@ -83,7 +83,9 @@ bool BlobService::should_give_up(const Transfer& transfer, const Blob& blob) con
 bool BlobService::give_up_stalled() {
   std::set<Source> sources;
   for (const BlobId& id : store_.pending()) {
-    if (store_.find(id)->is_stalled) sources.insert(id.source);
+    const Blob& blob = *store_.find(id);
+    const bool waits_for_room = blob.is_disk_full && !blob.refusal.empty() && blob.is_history();
+    if (blob.is_stalled || (waits_for_room && blob.is_lacking())) sources.insert(id.source);
   }
   for (const BlobId& id : std::set(store_.pending())) {
     const Blob& blob = *store_.find(id);

@@ -49,6 +49,7 @@ void DiskBudget::set_log(Log& log, const LogLimits& limits, Disk& disk) {
   log_ = &log;
   if (disk.free_bytes()) measure_at_ = Time::min();
   log_needs_ = needs_of_log(limits);
+  log_needs_.disk_bytes = disk.size_bytes().value_or(0);
 }
 
 // A young log has yet to grow to its least size, and the room for that must stay free too.

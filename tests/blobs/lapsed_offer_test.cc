@@ -115,10 +115,19 @@ TEST_F(LapsedOffer, GivesWayToAnotherValueThatNeedsItsRoom) {
   offer_until(Blob::kStored);
   torus.run(1min);
   torus[4].disk.capacity = 14 * MiB;
+  torus.run(1min);
+  ASSERT_TRUE(torus[4].holds(id)) << "a small disk is no reason by itself";
   const auto other = torus.upload(1, Value(7 * MiB, 2));
   torus.run(10s);
   EXPECT_TRUE(torus[4].holds(other->id));
-  EXPECT_TRUE(torus[5].holds(id)) << "it goes only where the room is needed";
+  for (const uint32_t node : {1, 2, 3, 5, 6, 7, 8})
+    EXPECT_TRUE(torus[node].holds(id)) << "it goes only where the room is needed";
+  EXPECT_EQ(torus[4].disk.used(), 7 * MiB);
+
+  // Its message comes after all, and the node fetches it once there is room.
+  torus[4].disk.capacity = 100 * MiB;
+  torus.log_message(id);
+  EXPECT_TRUE(torus.run(1min, [&] { return torus.all_hold(id); }));
 }
 
 // See journal/bugs/receipts-outlived-their-offer.md.

@@ -99,6 +99,16 @@ class OneFullDisk(SmallDisks):
             self.assertEqual([sha256(subscriber.next(PATIENCE_S).data) for _ in range(2)],
                              [sha256(order), sha256(b"next")])
 
+    def test_a_large_order_that_can_never_fit_is_a_gap_and_so_is_one_that_the_operator_gives_up(self):
+        self.move_to_small_disks([self.far], 64, retain_bytes=16 * MIB)
+        self.fill(self.far, leaving=MIB)
+        with toruscast.Subscriber(self.far.socket) as subscriber:
+            for size in (40 * MIB, 1, MIB, 1):
+                self.controller.publish(os.urandom(size))
+            self.assertEqual(subscriber.next(PATIENCE_S).seq, 2)
+            wait_until(lambda: self.far.try_command("skip-gap").returncode == 0, "the order is given up")
+            self.assertEqual(subscriber.next(PATIENCE_S).seq, 4)
+
     def test_the_warning_follows_the_free_space_though_nothing_is_written(self):
         self.move_to_small_disks([self.far], 128, retain_bytes=64 * MIB)
         for change, is_limited in ((lambda node: self.fill(node, leaving=50 * MIB), True), (self.free, False)):

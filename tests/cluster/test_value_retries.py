@@ -52,6 +52,7 @@ class EvictedOrder(ValueCluster):
         start(away)
         for node in away:
             node.wait_ready()
+        self.assertEqual(self.controller.try_command(*publish, input=data).returncode, 1)
         # They are a quorum among themselves, and so can be ready before they have reached the controller.
         wait_status(self.controller, lambda status: status["quorum"]["heard"] >= status["quorum"]["needed"],
                     "it hears them")
