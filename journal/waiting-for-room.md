@@ -25,7 +25,7 @@ That trim leaves a mark, and deletes the spares and the surplus segments, or els
 
 State needed care. A value without a file is dispensable once its key has a newer one, and that one may be in the very commit that cannot be written. So the log notes, 16 times in a segment, which segments are dispensable, and believes that once the commit under way has ended.
 
-Our first version also stopped at unsaved publish ids. A controller's neighbour with a young log could then never make room, since the ids needed room too. A start had always passed them, so the second version did too, and that was [a bug](bugs/forced-trim-forgot-publish-ids.md) on a controller. Now only a controller's own ids hold their segments, which are the last 64 MiB or so.
+Our first version also stopped at unsaved publish ids. A controller's neighbour with a young log could then never make room, since the ids needed room too. A start had always passed them, so the second version did too, and that was [a bug](bugs/forced-trim-forgot-publish-ids.md). Now unsaved ids hold their segments, which are the last 64 MiB or so.
 
 ## What it costs
 

@@ -243,7 +243,8 @@ void Allocator::finish(const BlobId& id, const BlobDisk::Allocation& outcome) {
            fmt::format("the disk has no room for a value of {:.1f} MiB: it has {:.1f} MiB free, "
                        "and {:.1f} MiB is all that is left of the half which large values may "
                        "take",
-                       in_mib(size), in_mib(outcome.free_bytes), in_mib(most)), outcome.free_bytes);
+                       in_mib(size), in_mib(outcome.free_bytes), in_mib(most)),
+           outcome.free_bytes);
   }
 }
 
@@ -301,7 +302,8 @@ void Allocator::review(uint64_t free_bytes) {
     refuse(*unpromised,
            fmt::format("the disk has no room for a value of {:.1f} MiB: other files "
                        "have grown, and left {:.1f} MiB free",
-                       in_mib(unpromised->ref.size), in_mib(free_bytes)), free_bytes);
+                       in_mib(unpromised->ref.size), in_mib(free_bytes)),
+           free_bytes);
     review_at_ = {};
   } else if (is_short && drop_lapsed()) {
     review_at_ = {};

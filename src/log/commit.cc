@@ -179,18 +179,12 @@ Result<> SegmentedLog::prepare_directory(const Listing& listing, WallTime now) {
   const uint64_t usable = room_bytes_ ? retention_.usable_bytes(*room_bytes_) : UINT64_MAX;
   const Result<> spared = manager_->write_spares(std::min(options_.limits.spare_bytes, usable));
   if (!is_lack_of_room(spared)) TRY(spared);
-  // On a disk that is too full for this, the first chore tries again. As in a forced trim, only the
-  // node's own ids hold their segments meanwhile.
+  // On a disk that is too full for this, their segments stay, and the first chore tries again.
   if (retention_.surplus(segments_, now) > 0) {
     ids_.archive(disk_);
     for (ids_.begin_saving(last_soon_trimmed(now)); ids_.is_saving();) {
       const IdSnapshots::Piece piece = ids_.take_piece();
-      const bool is_written = piece.write(disk_).has_value();
-      if (!is_written && piece.source == options_.own_source) {
-        ids_.put_off(piece);
-      } else {
-        ids_.finish_piece(piece, is_written);
-      }
+      ids_.finish_piece(piece, piece.write(disk_).has_value());
     }
   }
   return {};
@@ -420,8 +414,7 @@ std::unique_ptr<Commit> SegmentedLog::begin_chore(WallTime now) {
   std::set<SegmentNumber> to_remove = take_early_trim(now);
   if (is_forced && to_remove.empty()) to_remove = take_forced_trim(now);
   if (!ids_.is_saving()) {
-    const auto removed = to_remove.empty() ? std::nullopt : std::optional(*to_remove.rbegin());
-    ids_.begin_saving(std::max(removed, wants_next ? last_to_save_ids_of(now) : std::nullopt));
+    ids_.begin_saving(wants_next ? last_to_save_ids_of(now) : std::nullopt);
     saving_for_trim_ = wants_next;
   }
   const bool frees_spares = is_forced && manager_->has_spares();
@@ -473,8 +466,7 @@ void SegmentedLog::finish_chore(std::unique_ptr<Commit> chore) {
   auto& finished = static_cast<PlannedChore&>(*chore);
   INVARIANT(doing_chore_ && finished.manager == manager_ && finished.succeeded);
   if (finished.old_ids && finished.has_archived) ids_.finish_archive_job(*finished.old_ids);
-  if (finished.ids)
-    finished.has_saved_ids ? ids_.finish_piece(*finished.ids, true) : ids_.put_off(*finished.ids);
+  if (finished.ids) ids_.finish_piece(*finished.ids, finished.has_saved_ids);
   if (finished.audit) {
     scrubber_.finish_slice();
     if (finished.audit->is_complete()) apply_audit(*finished.audit);

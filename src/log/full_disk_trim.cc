@@ -53,13 +53,11 @@ bool SegmentedLog::is_lacked_by_neighbours(SegmentNumber number) const {
 }
 
 // Forgets the surplus segments, or else the oldest, and returns those that may be deleted at once.
-// The others go with the next opening. A neighbour's unsaved publish ids do not hold it back, since
-// their hash chain shows if they are lost. Nothing would show that of a controller's older ones.
+// The others go with the next opening.
 std::set<SegmentNumber> SegmentedLog::take_forced_trim(WallTime now) {
   if (options_.limits.retain_bytes == 0 || now < next_forced_trim_) return {};
   note_dispensable();
-  const size_t most =
-      without_unsaved_state(segments_.size() - std::min(segments_.size(), kSegmentsLeft));
+  const size_t most = dispensable(segments_.size() - std::min(segments_.size(), kSegmentsLeft));
   const size_t surplus = retention_.surplus(segments_, now);
   std::set<SegmentNumber> going;
   size_t count = 0;
@@ -69,7 +67,6 @@ std::set<SegmentNumber> SegmentedLog::take_forced_trim(WallTime now) {
         is_lacked_by_neighbours(number)) {
       break;
     }
-    if (options_.own_source && ids_.needs(number, *options_.own_source)) break;
     if (has_durable_newest(number)) continue;
     going.insert(number);
     count = i + 1;

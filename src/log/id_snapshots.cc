@@ -187,14 +187,11 @@ void IdSnapshots::archive(Disk& disk) {
 }
 
 bool IdSnapshots::needs(SegmentNumber segment) const {
-  return std::ranges::any_of(tracked_,
-                             [&](const auto& each) { return needs(segment, each.first); });
-}
-
-bool IdSnapshots::needs(SegmentNumber segment, Source source) const {
-  const Tracked& tracked = tracked_.at(source);
-  return tracked.unsaved_from.value_or(kNoSegment) <= segment ||
-         tracked.saving_from.value_or(kNoSegment) <= segment;
+  return std::ranges::any_of(tracked_, [&](const auto& each) {
+    const Tracked& tracked = each.second;
+    return tracked.unsaved_from.value_or(kNoSegment) <= segment ||
+           tracked.saving_from.value_or(kNoSegment) <= segment;
+  });
 }
 
 void IdSnapshots::note_saved_before(SegmentNumber segment) {
@@ -288,15 +285,10 @@ void IdSnapshots::finish_piece(const Piece& piece, bool succeeded) {
   }
   saving_.pop_front();
   has_taken_last_piece_ = false;
-  tracked.saving_from.reset();
-  tracked.only_in_memory |= !succeeded;
-}
-
-void IdSnapshots::put_off(const Piece& piece) {
-  Tracked& tracked = tracked_.at(piece.source);
-  const SegmentNumber from = tracked.saving_from.value_or(kNoSegment);
+  const SegmentNumber from = std::exchange(tracked.saving_from, {}).value_or(kNoSegment);
+  if (succeeded) return;
+  tracked.only_in_memory = true;
   if (from < tracked.unsaved_from.value_or(kNoSegment)) tracked.unsaved_from = from;
-  finish_piece(piece, /*succeeded=*/false);
 }
 
 }  // namespace toruscast

@@ -60,7 +60,6 @@ class IdSnapshots {
 
   // Whether trimming this segment could take an id that is in no file.
   bool needs(SegmentNumber segment) const;
-  bool needs(SegmentNumber segment, Source source) const;
   // For a start, which does not say where it has found each entry.
   void note_saved_before(SegmentNumber segment);
   // Chooses the histories with unsaved ids in the segments up to `through`, and those with ids that
@@ -69,10 +68,8 @@ class IdSnapshots {
   // Whether there is a next piece. Each is finished before the next is taken.
   bool is_saving() const { return saving_.size() > (has_taken_last_piece_ ? 1 : 0); }
   Piece take_piece();
-  // After a failure that history is chosen again next time, and meanwhile it holds no segment back.
+  // After a failure that history is chosen again next time, and goes on holding its segments back.
   void finish_piece(const Piece& piece, bool succeeded);
-  // Like a failure, but needs() goes on holding the segments that have those ids.
-  void put_off(const Piece& piece);
 
  private:
   struct Tracked {

@@ -61,8 +61,7 @@ void gather_ids(LogOptions& options, IdSnapshots& ids) {
 // that stopped before it could save has a file that ends too early.
 Result<> gather_older_ids(Disk& disk, LogOptions options, const Recovered& recovered, WallTime now,
                           IdSnapshots& ids) {
-  if (!options.own_source) return {};
-  if (!ids.lacks_ids(*options.own_source)) {
+  if (!options.own_source || !ids.lacks_ids(*options.own_source)) {
     ids.note_saved_before(recovered.scan_from);
     return {};
   }

@@ -76,6 +76,21 @@ class PublishIdsTest : public LogTest {
   }
   void turn_over() { fill(kFar, log->next(kFar).value + 100); }
 
+  // What the log deletes gives it no room, as when root has used the file system's reserve.
+  void stay_full_through_a_restart() {
+    disk.set_capacity(0);
+    for (int tries = 0; tries < 10; ++tries) {
+      if (tries == 5) reopen();
+      log->note_full_disk();
+      if (auto chore = log->begin_chore(now += 1s)) {
+        ASSERT_TRUE(chore->run());
+        log->finish_chore(std::move(chore));
+      }
+    }
+    disk.set_capacity({});
+    reopen();
+  }
+
   // What a controller that starts with this log makes of a publish.
   tl::expected<std::optional<Seq>, Refusal> find(std::string_view id) {
     return DedupCache(log->id_history(kNear), kSecret).find(with_id(id), last->header().next_seq());
@@ -92,6 +107,15 @@ TEST_F(PublishIdsTest, OutliveRetentionAndARestart) {
   ASSERT_EQ(log->floor(kNear), Index(10));
   EXPECT_EQ(find("1").value(), Seq(1));
   EXPECT_EQ(find("11").value(), std::nullopt);
+}
+
+TEST_F(PublishIdsTest, OutliveAFullDisk) {
+  options.limits.retain_bytes = 1024 * MiB;
+  reopen();
+  append(20);
+  turn_over();
+  stay_full_through_a_restart();
+  EXPECT_EQ(find("1").value(), Seq(1));
 }
 
 TEST_F(PublishIdsTest, OneThatWasUsedForOtherContentIsRefusedWithItsSeq) {
@@ -329,23 +353,12 @@ TEST_F(ArchivedPublishIdsTest, OutlivePowerCutsAtAnyMoment) {
   EXPECT_GT(log->floor(kNear), Index(1));
 }
 
-// What the log deletes gives it no room, as when root has used the file system's reserve.
 TEST_F(ArchivedPublishIdsTest, OutliveAFullDisk) {
   options.limits = {.segment_bytes = 64 * KiB, .retain_bytes = 1024 * MiB};
   reopen();
   add_tables(8);
   turn_over();
-  disk.set_capacity(0);
-  for (int tries = 0; tries < 10; ++tries) {
-    if (tries == 5) reopen();
-    log->note_full_disk();
-    if (auto chore = log->begin_chore(now += 1s)) {
-      ASSERT_TRUE(chore->run());
-      log->finish_chore(std::move(chore));
-    }
-  }
-  disk.set_capacity({});
-  reopen();
+  stay_full_through_a_restart();
   for (uint64_t id = 1; id <= tables * kIdsInEntry; id += 7)
     ASSERT_EQ(look_up(id), IdLookup::kUsed) << id;
 }
