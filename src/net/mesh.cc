@@ -76,6 +76,7 @@ struct Link {
   Duration backoff = kFirstRedial;
 
   // If we answer.
+  std::future<Lookup> caller{};
   RateLimit handshakes{100ms, 8};
   std::optional<uint64_t> ousted_run;
 };
@@ -89,6 +90,7 @@ class TlsMesh final : public Mesh {
         level_(options.level),
         validator_(std::move(validator)),
         tls_(std::move(tls)),
+        listens_on_loopback_(is_loopback(own_address(listener.get()))),
         pending_(loop, std::move(listener), std::bind_front(&TlsMesh::answer, this)) {
     for (Port port; port.value < options.shape.links(); ++port) add_link(options, port);
   }
@@ -232,16 +234,26 @@ class TlsMesh final : public Mesh {
     if (we_dial) {
       link.destination.emplace(address);
       link.dial_at = Time::min();
-    } else if (const std::optional<SocketAddress> caller = look_up(address)) {
-      pending_.expect(port, *caller);
-      // Debian gives a host's own name the address 127.0.1.1.
-      const auto own = is_loopback(*caller) ? std::nullopt : look_up(options.listen);
-      if (own && is_loopback(*own)) {
-        link.report.failed(fmt::format("node {} cannot reach {}, which is a loopback address here; "
-                                       "mend /etc/hosts, or give `addresses` in the inventory",
-                                       peer, options.listen),
-                           now_);
-      }
+    } else {
+      link.caller = look_up(address);
+      expect_caller(port);
+    }
+  }
+
+  // Does nothing until the neighbour's name has been looked up, or once the neighbour has called.
+  void expect_caller(Port port) {
+    Link& link = links_[port.value];
+    if (!link.caller.valid() || link.caller.wait_for(0s) != std::future_status::ready) return;
+    const Lookup found = link.caller.get();
+    if (!found || link.report.status().connects > 0) return;
+    pending_.expect(port, found->front());
+    // Debian gives a host's own name the address 127.0.1.1.
+    if (listens_on_loopback_ && !is_loopback(found->front())) {
+      link.report.failed(
+          fmt::format("{} cannot reach this node, which listens on a loopback address; mend "
+                      "/etc/hosts, or give `addresses` in the inventory",
+                      link.address),
+          now_);
     }
   }
 
@@ -482,6 +494,7 @@ class TlsMesh final : public Mesh {
   void tick() {
     next_tick_ = beat_.next_after(now_ + kLeastTick);
     pending_.tick();
+    for (Port port; port.value < links_.size(); ++port) expect_caller(port);
     for (Link& link : links_) link.report.tick(now_);
     for (Connection& connection : connections_) {
       ++connection.ticks;
@@ -519,6 +532,7 @@ class TlsMesh final : public Mesh {
   Level level_;
   TopologyValidator validator_;
   TlsContext tls_;
+  const bool listens_on_loopback_;
   LinkListener* listener_ = nullptr;
   bool listener_has_news_ = false;  // from within this step
   bool rings_for_certificates_ = false;

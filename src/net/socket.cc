@@ -75,9 +75,26 @@ Result<Fd> listen_on(const std::string& address) {
   return fail("cannot listen on {}: {}", address, std::strerror(error));
 }
 
-std::optional<SocketAddress> look_up(const std::string& address) {
-  const auto found = resolve(address);
-  return found ? std::optional(found->front()) : std::nullopt;
+std::future<Lookup> look_up(const std::string& address) {
+  // Not std::async, whose future would make its owner's destructor wait for the name server.
+  const auto answer = std::make_shared<std::promise<Lookup>>();
+  std::future<Lookup> lookup = answer->get_future();
+  if (Lookup number = resolve(address, AI_NUMERICHOST)) {
+    answer->set_value(std::move(number));
+    return lookup;
+  }
+  try {
+    std::thread([answer, address] { answer->set_value(resolve(address)); }).detach();
+  } catch (const std::system_error& error) {
+    answer->set_value(fail("cannot resolve {}: {}", address, error.what()));
+  }
+  return lookup;
+}
+
+SocketAddress own_address(int socket) {
+  SocketAddress address{.size = sizeof address.bytes};
+  getsockname(socket, reinterpret_cast<sockaddr*>(&address.bytes), &address.size);
+  return address;
 }
 
 std::optional<SocketAddress> peer_address(int socket) {
@@ -128,14 +145,7 @@ void Destination::refresh(Time now) {
   }
   if (now < next_lookup_) return;
   next_lookup_ = now + kLookupInterval;
-  // Not std::async, whose future would make our destructor wait for the name server.
-  const auto answer = std::make_shared<std::promise<Lookup>>();
-  try {
-    std::thread([answer, address = address_] { answer->set_value(resolve(address)); }).detach();
-    lookup_ = answer->get_future();
-  } catch (const std::system_error&) {
-    // No thread to be had; a later dial tries again
-  }
+  lookup_ = look_up(address_);
 }
 
 }  // namespace toruscast

@@ -22,8 +22,10 @@ struct SocketAddress {
 // `address` is "host:port" or "[v6]:port". May block on the name.
 Result<Fd> listen_on(const std::string& address);
 
-// The first of the name's addresses, if it has any. May block on the name.
-std::optional<SocketAddress> look_up(const std::string& address);
+using Lookup = Result<std::vector<SocketAddress>>;
+// Never blocks. A number is ready at once, and a name is looked up on another thread.
+std::future<Lookup> look_up(const std::string& address);
+SocketAddress own_address(int socket);
 // Of the other end, while the socket is connected.
 std::optional<SocketAddress> peer_address(int socket);
 bool is_loopback(const SocketAddress& address);
@@ -42,8 +44,6 @@ class Destination {
   Result<Fd> dial(Time now);
 
  private:
-  using Lookup = Result<std::vector<SocketAddress>>;
-
   void refresh(Time now);
 
   std::string address_;

@@ -315,7 +315,7 @@ class BareConnections : public Rig {
   int flood(const char* from, int count) {
     sockaddr_in source{.sin_family = AF_INET};
     inet_pton(AF_INET, from, &source.sin_addr);
-    const SocketAddress target = *look_up(addresses_[5]);
+    const SocketAddress target = look_up(addresses_[5]).get()->front();
     for (int calls = 0; calls < count; ++calls) {
       const Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
       INVARIANT(bind(socket.get(), reinterpret_cast<sockaddr*>(&source), sizeof source) == 0);
