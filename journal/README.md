@@ -244,6 +244,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [races-in-tests](races-in-tests.md) | The kinds of race that made cluster tests fail by chance, and how each was found | Record. |
 | [continuous-integration](continuous-integration.md) | Markers for the planted bugs, the quick tests and ThreadSanitizer | Stands. |
 | [changed-tests](changed-tests.md) | Which tests have changed, and whether they are as strict | Record. |
+| [what-the-check-had-missed](what-the-check-had-missed.md) | Why the independent check passed 0.4.0, and what now fails on it | Stands. |
 
 ### Measuring, and runs at scale (`lab`, `bench`)
 
