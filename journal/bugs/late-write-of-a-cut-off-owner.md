@@ -10,7 +10,7 @@
 
 At level 4 the owner now [announces the change](../handing-over.md#announcing-a-change), and makes it only once the announcement is final. Every later takeover finishes an announced change, so a late write equals what the new owner has.
 
-**Cost.** Each approved change of a topic with standbys takes three round trips to the sentinels, and four more seqs. Its bytes are sent twice, unless it is a large value. The topic takes one such change at a time, and none without a quorum. After a publisher has gone in between, the topic waits for 2 s.
+**Cost.** Each approved change of a topic with standbys takes three round trips to the sentinels, and four more seqs. Its bytes are sent twice, unless it is a large value. The topic takes one such change at a time, and none without a quorum. On nine nodes that shared three busy cores, two runs each, the median answer rose from 7 or 8 ms to 12 or 13 ms for 100 bytes, and from 9 ms to 17 or 18 ms for 60 KB. A pipelined publisher's rate fell from 70 to 125 changes a second to 21, since each takes two of the sentinels' statements. After a publisher has gone in between, the topic waits for 2 s.
 
 **What is left.** A change is made without an announcement below level 4, and if `max_state_keys` leaves no room for two more rows. Its late write still makes nodes withhold the key until it is approved and published again.
 

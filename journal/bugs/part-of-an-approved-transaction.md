@@ -14,6 +14,6 @@
 | Each record names only the next key | A later change of that key would hide the rest. |
 | The file has signatures of both forms, so that it serves at level 3 too | A thief would use those of the earlier form. |
 
-**Cost.** Such approvals need level 4, so until then the keys of a transaction must be approved one at a time. A record is 8 bytes longer for each other key, so with many approvers or keys a transaction may hold a few less than 32. A thief can still replace a key's value by the withheld part, as it can stop the topic. More than 32 keys in one command are no transaction, and are approved each by itself.
+**Cost.** A script that approved a few keys in one command and published them apart is now refused, and two of our own did that. Such approvals need level 4, so until then the keys of a transaction must be approved one at a time. A record is 8 bytes longer for each other key, so with many approvers or keys a transaction may hold a few less than 32. A thief can still replace a key's value by the withheld part, as it can stop the topic. More than 32 keys in one command are no transaction, and are approved each by itself.
 
 **Tests.** `ApprovedTransaction` in `tests/standby`, and `test_the_approvals_of_a_transaction_serve_for_no_part_of_it` in `tests/cluster/test_approvals.py`.

@@ -18,6 +18,13 @@ Digest intent_id(std::string_view key, ByteSpan approvals) {
   return sha256(bytes);
 }
 
+// An announcement has this publish id, so the controller knows of it for as long as of any message.
+// It is empty if the change has none.
+std::string id_of_announcement(const MessageView& change) {
+  if (change.publish_id.empty()) return {};
+  return std::string(kIntentKey) + to_hex(sha256(as_bytes(change.publish_id))).substr(0, 32);
+}
+
 auto waits_for_announcement() {
   return tl::unexpected(Refusal{Refusal::kNotReady,
                                 "too few sentinels have confirmed the announcement of an approved "
@@ -77,7 +84,7 @@ tl::expected<Seq, Refusal> finish_announced_change(ByteSpan record_row, ByteSpan
 tl::expected<Seq, Refusal> WriteIntent::publish(const MessageView& message, Time now) {
   if (!announced_ && !must_announce(message)) return parts_.node.publish(message);
   if (!announced_) announced_ = {intent_id(message.key, message.approvals)};
-  if (!has_announced(message) || announced_->is_over) return waits_for_announcement();
+  if (!is_announcing(message) || announced_->is_over) return waits_for_announcement();
   announced_->asked_at = now;
   if (announced_->seq == Seq()) {
     const auto seq = announce(message);
@@ -94,6 +101,17 @@ tl::expected<Seq, Refusal> WriteIntent::publish(const MessageView& message, Time
 }
 
 bool WriteIntent::has_announced(const MessageView& message) const {
+  if (is_announcing(message)) return true;
+  // An id that has a message is judged by that message.
+  return !message.approvals.empty() && has_used_id(id_of_announcement(message)) &&
+         !has_used_id(message.publish_id);
+}
+
+bool WriteIntent::has_used_id(std::string_view id) const {
+  return parts_.node.may_be_retry({.topic = topic_, .publish_id = id});
+}
+
+bool WriteIntent::is_announcing(const MessageView& message) const {
   return announced_ && announced_->id == intent_id(message.key, message.approvals);
 }
 
@@ -132,7 +150,13 @@ tl::expected<Seq, Refusal> WriteIntent::announce(const MessageView& message) {
   Bytes record;
   Writer{record}(IntentRecord{parts_.owners.highest_claim(topic_, parts_.own), is_transaction,
                               std::string(message.key), std::string(as_text(message.approvals))});
-  return write({.topic = topic_, .key = kIntentKey, .data = record, .origin = message.origin});
+  std::string id = id_of_announcement(message);
+  if (has_used_id(id)) id.clear();  // An earlier try has been announced.
+  return write({.topic = topic_,
+                .key = kIntentKey,
+                .publish_id = id,
+                .data = record,
+                .origin = message.origin});
 }
 
 tl::expected<Seq, Refusal> WriteIntent::write(const MessageView& message) {

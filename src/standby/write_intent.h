@@ -26,7 +26,8 @@ class WriteIntent {
 
   // In place of Node::publish(), on the topic's owner. After kNotReady, ask again.
   tl::expected<Seq, Refusal> publish(const MessageView& message, Time now);
-  // If so, a takeover may make this change, and it must not be called refused.
+  // Also by an earlier try with its publish id. If so, a takeover may make this change or have made
+  // it, and it must not be called refused.
   bool has_announced(const MessageView& message) const;
   // Whether it has written since its last step, and no publisher has been admitted for that.
   bool needs_step() const { return needs_step_; }
@@ -43,6 +44,8 @@ class WriteIntent {
     Seq withdrawn_at{};
   };
 
+  bool is_announcing(const MessageView& message) const;
+  bool has_used_id(std::string_view id) const;
   // False also for a change that is going to be refused, or that leaves no room for the two rows.
   bool must_announce(const MessageView& message) const;
   tl::expected<Seq, Refusal> announce(const MessageView& message);

@@ -103,8 +103,7 @@ TEST_F(HandingOver, LaterTermsKnowWhichWritesCameTooLate) {
 class LateWrite : public HandingOver, public testing::WithParamInterface<int> {
  protected:
   void ask_and_cut_off() {
-    const std::string text = text_of(approve("key", "late"));
-    MessageView message{.topic = kShared, .key = "key", .data = as_bytes("late")};
+    text = text_of(approve("key", "late"));
     message.approvals = as_bytes(text);
     const Time cut_at = world.clock().now() + GetParam() * 1ms;
     while (world.send(a, message, {}) && world.clock().now() < cut_at) world.run_for(1ms);
@@ -116,7 +115,22 @@ class LateWrite : public HandingOver, public testing::WithParamInterface<int> {
     ASSERT_TRUE(world.becomes_ready());
     world.run_for(3s);
   }
+
+  std::string text;
+  MessageView message{.topic = kShared, .key = "key", .publish_id = "id", .data = as_bytes("late")};
 };
+
+TEST_P(LateWrite, IsNeverCalledRefusedOnceATakeoverMayHaveMadeIt) {
+  put(a, "key", "acknowledged");
+  ask_and_cut_off();
+  ASSERT_EQ(world.take_over(b), "");
+  mend();
+  ASSERT_EQ(world.take_over(a), "");
+  world.run_for(1s);
+  EXPECT_TRUE(at(a).standby()->has_announced(message) || at(a).node().may_be_retry(message));
+  message.publish_id = "another";
+  EXPECT_FALSE(at(a).standby()->has_announced(message));
+}
 
 TEST_P(LateWrite, NeverChangesWhatTheNewOwnerServes) {
   put(a, "key", "acknowledged");
