@@ -56,6 +56,8 @@ At level 4, `WriteIntent` writes the change's data or transaction under `\0rollo
 | question | answer, and why |
 |---|---|
 | What is a publisher told whose change was announced and not made? | *Unknown*, since a takeover may make it. The owner knows the change by its key and approvals while the rows last. The first version went by that alone, and a model that had not written it showed a retry that was refused after a take-back had deleted them. So the announcement has a publish id of its own, made from the change's. |
+| And its library? | The first version also said that this try had had no effect, so a `ReconnectingPublisher` sent it to the new owner, which refused it for its condition. The answer no longer says so. |
+| How long does a publish wait for its turn? | For as long as the turns go on. The first version gave it 5 s in all, and refused most of 200 clients. |
 | What if the publisher goes away? | The owner deletes the rows after 2 s. To finish the change instead would be simpler, but it would then lack its publish id, and a retry with a condition would be refused although its change was in force. |
 | What if another member has claimed the topic in between, and has not ended its takeover? | The owner finishes the change, since that member may have done so, and its rank would count. |
 | Why are the rows deleted at once? | Rows that stay would take two keys and a large value's room for good, and every reader of them would have to work out whether they are still open. |

@@ -69,7 +69,8 @@ void Session::answer_unadmitted(const request::Publish* request, std::string_vie
   if (!may_be_retry) return socket_.queue(reply::Refused{reason});
   reply::Unknown unknown{reason};
   if (keeps_order_) {
-    unknown.flags.value = flags | reply::Unknown::kNotAdmitted;
+    const bool is_announced = request && core_.replica().publish_gate().is_announced(*request);
+    unknown.flags.value = flags | (is_announced ? 0 : reply::Unknown::kNotAdmitted);
     leaving_ = true;
   }
   socket_.queue(unknown);
@@ -284,6 +285,9 @@ Session::Progress Session::handle(const request::Publish& request, Turn turn) {
   // Otherwise one wait serves a whole pipeline, not one for each of its messages.
   if (kind == Refusal::kNotReady && hold_until_ == Time::max())
     hold_until_ = now + kRecoveryPatience;
+  // Approved changes take turns, and a publish waits for as long as those go on.
+  if (kind == Refusal::kNotReady)
+    hold_until_ = std::max(hold_until_, gate.last_announced_at(message.topic) + kRecoveryPatience);
   if (kind == Refusal::kNotReady && ((may_wait && now < hold_until_) || !can_answer())) {
     // Otherwise only this topic is held, or only publishes with ids, and the others must pass.
     return core_.node().is_recovering() ? Progress::kNotReady : Progress::kWaiting;

@@ -44,6 +44,10 @@ class PublishGate {
   bool may_be_delivered(const request::Publish& request, Refusal::Kind obstacle) const;
   // A takeover may make such a change, even if this controller never admits it.
   bool is_announced(const request::Publish& request) const;
+  // When the topic's latest announcement began, or Time::min().
+  Time last_announced_at(std::string_view topic) const {
+    return standby_ ? standby_->last_announced_at(topic) : Time::min();
+  }
   // Whether admit() has written something for a message that it has held.
   bool needs_step() const { return standby_ && standby_->needs_step(); }
   // Whether a message that screen() has held waits only for statements from after it was sent.

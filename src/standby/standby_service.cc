@@ -83,6 +83,12 @@ bool StandbyService::has_announced(const MessageView& message) const {
   return place < memberships_.size() && memberships_[place].intent->has_announced(message);
 }
 
+Time StandbyService::last_announced_at(std::string_view topic) const {
+  const size_t place = find(topic);
+  return place < memberships_.size() ? memberships_[place].intent->last_announced_at()
+                                     : Time::min();
+}
+
 bool StandbyService::needs_step() const {
   return std::ranges::any_of(memberships_, [](const Membership& each) {
     return each.takeover && each.intent->needs_step();

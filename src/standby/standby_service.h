@@ -38,6 +38,7 @@ class StandbyService {
   tl::expected<Seq, Refusal> publish(const MessageView& message, Time now);
   // See WriteIntent.
   bool has_announced(const MessageView& message) const;
+  Time last_announced_at(std::string_view topic) const;
   bool needs_step() const;
 
   // Stands for the topic of a publish that has just been admitted, in 15 bits.

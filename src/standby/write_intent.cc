@@ -83,7 +83,10 @@ tl::expected<Seq, Refusal> finish_announced_change(ByteSpan record_row, ByteSpan
 
 tl::expected<Seq, Refusal> WriteIntent::publish(const MessageView& message, Time now) {
   if (!announced_ && !must_announce(message)) return parts_.node.publish(message);
-  if (!announced_) announced_ = {intent_id(message.key, message.approvals)};
+  if (!announced_) {
+    announced_ = {intent_id(message.key, message.approvals)};
+    last_announced_at_ = now;
+  }
   if (!is_announcing(message) || announced_->is_over) return waits_for_announcement();
   announced_->asked_at = now;
   if (announced_->seq == Seq()) {

@@ -29,6 +29,7 @@ class WriteIntent {
   // Also by an earlier try with its publish id. If so, a takeover may make this change or have made
   // it, and it must not be called refused.
   bool has_announced(const MessageView& message) const;
+  Time last_announced_at() const { return last_announced_at_; }
   // Whether it has written since its last step, and no publisher has been admitted for that.
   bool needs_step() const { return needs_step_; }
   // Withdraws an announcement whose publisher has gone. Returns when to call it again.
@@ -63,6 +64,7 @@ class WriteIntent {
   const state::Slot record_slot_ = state::slot_of(topic_, kIntentKey);
   const state::Slot value_slot_ = state::slot_of(topic_, kIntentValueKey);
   std::optional<Announcement> announced_;
+  Time last_announced_at_ = Time::min();
   Seq written_;
   bool needs_step_ = false;
 };

@@ -1,5 +1,6 @@
 """Topics whose values need approvals, with real daemons."""
 
+import contextlib
 import json
 import os
 import signal
@@ -300,6 +301,37 @@ class Takeovers(ApprovalTest):
         for key, value in self.read().items():
             self.assertIn(value, possible.pop(key), key)
         self.assertEqual(possible, {})
+
+    def test_no_publisher_is_refused_while_others_have_their_turns(self) -> None:
+        change_manifest(self, self.policy("a", needed=1))
+        wanted = {f"k{number}": b"v" for number in range(200)}
+        text = toruscast.approve(TOPIC, wanted, cluster=self.cluster, secret=self.dir / "a")
+        approvals = [line for line in text.splitlines() if not line.startswith("#")]
+        publishers = [self.enterContext(toruscast.Publisher(self.owner.socket)) for _ in wanted]
+        sent = [publisher.send(TOPIC, key, b"v", approvals=approval)
+                for publisher, key, approval in zip(publishers, wanted, approvals, strict=True)]
+        for each in sent:
+            each.result()
+        self.assertEqual(self.read(), wanted)
+
+    def test_a_publisher_that_follows_the_owner_is_not_refused_a_change_that_the_takeover_has_made(self) -> None:
+        change_manifest(self, self.policy("a", needed=1))
+        owner, standby = self.owner, self.standby
+        for turn in range(6):
+            wanted = {f"k{turn}-{number}": b"v" for number in range(40)}
+            text = toruscast.approve(TOPIC, wanted, cluster=self.cluster, secret=self.dir / "a")
+            approvals = [line for line in text.splitlines() if not line.startswith("#")]
+            with toruscast.ReconnectingPublisher([owner.socket, standby.socket]) as publisher, \
+                    ThreadPoolExecutor() as pool:
+                for number, (key, approval) in enumerate(zip(wanted, approvals, strict=True)):
+                    if number == 3:
+                        taking = pool.submit(standby.command, "take-over", TOPIC)
+                    with contextlib.suppress(toruscast.Unknown):
+                        publisher.publish(TOPIC, key, b"v", approvals=approval, only_if={key: 0})
+                    if number >= 3 and taking.done():
+                        break
+                taking.result()
+            owner, standby = standby, owner
 
     def test_a_value_from_before_that_has_filled_its_entry_does_not_hold_up_a_takeover(self) -> None:
         self.owner.publish(os.urandom(65536), topic=TOPIC, key="k" * 1024)
