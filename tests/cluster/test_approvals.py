@@ -304,7 +304,7 @@ class Takeovers(ApprovalTest):
 
     def test_no_publisher_is_refused_while_others_have_their_turns(self) -> None:
         change_manifest(self, self.policy("a", needed=1))
-        wanted = {f"k{number}": b"v" for number in range(200)}
+        wanted = {f"k{number}": b"v" for number in range(400)}
         text = toruscast.approve(TOPIC, wanted, cluster=self.cluster, secret=self.dir / "a")
         approvals = [line for line in text.splitlines() if not line.startswith("#")]
         publishers = [self.enterContext(toruscast.Publisher(self.owner.socket)) for _ in wanted]
