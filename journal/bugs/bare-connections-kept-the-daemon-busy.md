@@ -23,6 +23,6 @@ Two processes flooded one node of a 3x3 torus on loopback, with all of them on t
 | after, IPv4 | 107,000 | 0.01 | 0.11 s |
 | after, IPv6 | 107,000 | 0.01 | 0.12 s |
 
-**Cost.** The names of the neighbours that call are looked up on threads of their own. The first version waited for them, and a model that had not written the code found that this doubled a start beside a mute name server. During a flood, a neighbour that calls from an address which the node does not know yet shares the flooder's quota, and may need many tries. So does one whose own host floods. The kernel still looks at every packet.
+**Cost.** The names of the neighbours that call are looked up on threads of their own. The first version [waited for them](mute-name-server-held-up-a-start.md). During a flood, a neighbour that calls from an address which the node does not know yet shares the flooder's quota, and may need many tries. So does one whose own host floods. The kernel still looks at every packet.
 
 **Test.** `BareConnections` in `tests/net/mesh_test.cc`.

@@ -13,6 +13,7 @@ namespace toruscast {
 namespace {
 
 constexpr Duration kLookupInterval = 5s;
+constexpr Duration kFirstLookupPatience = 1s;
 
 Result<std::vector<SocketAddress>> resolve(const std::string& address, int flags = 0) {
   TRY(check_address(address));
@@ -121,7 +122,11 @@ Duration least_round_trip(int socket) {
 
 Destination::Destination(std::string address)
     : address_(std::move(address)), found_(resolve(address_, AI_NUMERICHOST)), is_name_(!found_) {
-  if (is_name_) found_ = resolve(address_);
+  if (!is_name_) return;
+  lookup_ = look_up(address_);
+  found_ = lookup_.wait_for(kFirstLookupPatience) == std::future_status::ready
+               ? lookup_.get()
+               : fail("cannot resolve {}: the name server has not answered", address_);
 }
 
 Result<Fd> Destination::dial(Time now) {

@@ -34,8 +34,8 @@ bool is_loopback(const SocketAddress& address);
 // is 0 if there is none yet.
 Duration least_round_trip(int socket);
 
-// A neighbour's address. Only the constructor may block: a name that stops leading anywhere is
-// looked up again on another thread.
+// A neighbour's address. Only the constructor may block, for a second. A name that stops leading
+// anywhere is looked up again on another thread.
 class Destination {
  public:
   explicit Destination(std::string address);
