@@ -100,6 +100,8 @@ bool ResultStream::passes_over_silent(Open& open, Time now) {
   if (!std::ranges::all_of(open.missing, is_silent)) return false;
   if (now < open.added_at + patience_) {
     check_later(open, std::min(open.added_at + patience_, now + kStaysSilentFor));
+  } else if (std::exchange(open.was_running, false)) {
+    check_later(open, now + kStaysSilentFor);
   } else {
     note(open, {Outcome::kNoAnswer}, std::vector(open.missing));
   }
@@ -122,18 +124,24 @@ bool ResultStream::end_inquiry(const Asking& asking, Time now) {
 
   Inquiry::Groups groups = inquiry.groups(now);
   bool is_given_up = false;
+  bool is_running = false;
   for (auto& [result, nodes] : groups) {
     std::erase_if(nodes, [&](NodeId node) { return !find(asking.seq, node); });
     is_given_up |= is_overdue && !nodes.empty() && result.outcome > Outcome::kRunning;
+    is_running |= !nodes.empty() && result.outcome == Outcome::kRunning;
     if (result.outcome != Outcome::kNoAnswer) continue;
     for (const NodeId node : nodes) silent_until_[node] = now + kStaysSilentFor;
   }
+  const bool has_second_chance = is_given_up && open.was_running;
+  open.was_running = is_running && !is_given_up && inquiry.has_all_answers();
   for (const auto& [result, nodes] : groups) {
-    if (is_final(result.outcome) || is_given_up) note(open, result, nodes);
+    if (is_final(result.outcome) || (is_given_up && !has_second_chance)) note(open, result, nodes);
   }
   if (open.is_complete) return true;
   const Time next =
-      now + std::clamp<Duration>(now - open.added_at, kLeastCheckInterval, kMostCheckInterval);
+      now + (has_second_chance ? kStaysSilentFor
+                               : std::clamp<Duration>(now - open.added_at, kLeastCheckInterval,
+                                                      kMostCheckInterval));
   check_later(open, is_overdue ? next : std::min(next, open.added_at + patience_));
   return true;
 }

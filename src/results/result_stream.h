@@ -42,6 +42,8 @@ class ResultStream {
     Inquiry::Groups known{};
     bool is_swept = false;
     bool is_complete = false;
+    // The last inquiry found it running. It then has a second chance, since a daemon may restart.
+    bool was_running = false;
     Time added_at;
     Time check_at;
     size_t bytes = 0;

@@ -115,6 +115,22 @@ TEST(ResultStream, ARunningJobIsAwaitedAndADeadNodeIsAskedAboutOnlyAFew) {
   EXPECT_EQ(followed.lines.at(long_job), (Inquiry::Groups{{kNoRoom, {NodeId(7)}}}));
 }
 
+TEST(ResultStream, ALongJobOutlastsAShortSilenceOfItsNodeAtAnyTimeButNotALastingOne) {
+  for (const Duration before : {3s, 6s, 9s, 12s, 15s, 18s}) {
+    Followed followed("3x3", 1s);
+    const Seq job = followed.launch({NodeId(7)});
+    followed.run(before);
+    followed.torus[7].is_dead = true;
+    followed.run(6s);
+    followed.torus[7].is_dead = false;
+    followed.run(60s);
+    EXPECT_TRUE(followed.lines.empty()) << before / 1s;
+    followed.torus[7].is_dead = true;
+    followed.run(150s);
+    EXPECT_EQ(followed.lines[job], (Inquiry::Groups{{{Outcome::kNoAnswer}, {NodeId(7)}}}));
+  }
+}
+
 TEST(ResultStream, AnOrderForManyNodesIsAskedAbout) {
   Followed followed("8x8x8");
   std::vector<NodeId> all;
