@@ -143,6 +143,10 @@ foreach(group AtADroppedLevel RiseInAStop AtLevelThree)
   toruscast_python_test(samples/${group} ${group})
 endforeach()
 
+foreach(group OneFullDisk AtRandom)
+  toruscast_python_test(full_disk/${group} ${group})
+endforeach()
+
 toruscast_python_test(origins)
 
 foreach(group Commands Readers Takeovers)
