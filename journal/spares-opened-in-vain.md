@@ -2,7 +2,7 @@
 
 **The problem.** When 4,096 nodes on starved machines got late, the spare trees carried 276 million copies in 45 s, against 16 million in a run that held. Every source has a timer for each port, so a node has 240, and each had to learn of the lateness by firing.
 
-**The decision.** A node remembers one figure for all sources (`SpareBackoff`). If it opened the spares for a true copy, and the source's own trees then decided that entry, no timer of the bulk path fires before twice that wait. The figure halves in 8 s. Probes also keep half a second apart after such an opening.
+**The decision.** A node remembers one figure for all sources (`SpareBackoff`). If it opened the spares for a true copy, and the source's own trees then decided that entry, no timer of the bulk path fires before twice that wait. The figure is at most 2 s, and halves in 8 s. Probes also keep half a second apart after such an opening.
 It never exceeds the usual timeout, which is 400 ms unless most of the node's own links are slow. So a slow or lying controller can do no more than that to the other sources. A liar cannot raise it with an invented copy, since only the decided digest counts.
 On the bulk path a spare's window is also no longer repeated at each tick, and no spare's window causes a review of the stream.
 

@@ -72,8 +72,10 @@ void SpareTrees::decided(const Entry& entry, Family by, Time now) {
   if (by != kOwnFamily) lately_until_ = now + kOnSparesFor;
   if (opened_for_ && (by != kOwnFamily || opened_for_->entry.index <= entry.index())) {
     // A liar can make any wait long with a copy that it has invented, so only a true one counts.
-    if (by == kOwnFamily && opened_for_->entry == entry.id())
-      context_.spare_backoff.note_vain_opening(now - opened_for_->since, now);
+    if (by == kOwnFamily && opened_for_->entry == entry.id()) {
+      const Duration wait = std::min(now - opened_for_->since, OverdueTimer::kLongestTimeout / 2);
+      context_.spare_backoff.note_vain_opening(wait, now);
+    }
     opened_for_.reset();
   }
   for (OverdueTimer& timer : timers_) timer.advance(entry.index() + 1, by != kOwnFamily, now);

@@ -162,7 +162,7 @@ size_t TreeFamily::offered_lane_bytes() const {
 // The decided bytes that a parent need not hear of yet. What is left of the lane must hold the
 // largest shard.
 size_t TreeFamily::unreported_limit() const {
-  const size_t lane_bytes = tally_.lane_bytes();
+  const size_t lane_bytes = offered_lane_bytes();
   return std::min(lane_bytes / 8,
                   lane_bytes - lane_cost(context_.coder.shard_bytes(kMaxEntryBytes)));
 }

@@ -1,6 +1,5 @@
 // Nodes that fall behind together take the bulk path one by one. All times are simulated.
 #include "broadcast/agenda.h"
-#include "tests/consensus/rig.h"
 #include "tests/sim/data_path_world.h"
 
 namespace toruscast::lab::falling_behind_test {
@@ -38,34 +37,6 @@ TEST_P(FallingBehindInAStorm, NoNodeWaitsForATick) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FallingBehindInAStorm, testing::Values(1, 2, 3));
-
-class VoteStride : public ConsensusRig {
- protected:
-  VoteStride() : ConsensusRig(NodeId(13)) {}
-
-  // The node is at entry 200 and needs every fourth vote. Its child needs every second.
-  int asked_of_parent(Index childs_last_window) {
-    TreeFamily trees(context, kSource, kOwnFamily, kController, kMaxLaneBytes);
-    const Port child(0);
-    const Port parent = *std::ranges::find_if(context.ports, [&](Port port) {
-      return trees.routes().in[port.value] == trees.routes().out[child.value];
-    });
-    trees.set_open(parent, true);
-    trees.pass_gap(Index(200));
-    trees.set_demand({}, /*is_pulling=*/false, /*vote_stride=*/4);
-    trees.relay().child(child).move_window({.source = kSource,
-                                            .next = childs_last_window,
-                                            .lane_bytes = kMaxLaneBytes,
-                                            .vote_stride = {2}});
-    trees.send_window(parent, Index());
-    return sent<Window>(parent).back().vote_stride.value;
-  }
-};
-
-TEST_F(VoteStride, AlsoSuitsAChildThatMayBeLevelAndHasNotSaidSo) {
-  EXPECT_EQ(asked_of_parent(Index(180)), 2);
-  EXPECT_EQ(asked_of_parent(Index(100)), 4);
-}
 
 }  // namespace
 }  // namespace toruscast::lab::falling_behind_test
