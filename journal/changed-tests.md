@@ -616,3 +616,9 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - Five tests of waits ask for a verdict only once the node's first second is over, in which it now answers "waiting".
 - `EvictedOrder` had come to wait for a quorum before its retry. It now retries at once again, which must fail, and then also after that wait, for the exact reason.
 - `GivesWayToAnotherValueThatNeedsItsRoom` again demands that the lapsed value stays on the small disk, until its room is needed. It also demands that every other node keeps it, and that all get it if its message comes after all.
+
+## Back-pressure: the two slowest, and restarts
+
+- `KnownIssueOfThoseThatTakeLittleOverHalf` was expected to fail, but the promise leaves those two nodes out. With the same load it is now a plain test that only they lose anything, and say so. `TwoAtTheDeclaredRate` demands no loss of the same nodes once the site declares a rate that they take.
+- `KnownIssueOfFrequentRestarts` is now the plain test `FrequentRestarts`, and also demands half of the declared rate.
+- `TwoSpeeds.ButThreeOfThemStillSetThePace` plays the case that its neighbour had before it was changed, and demands what is promised now.

@@ -10,6 +10,8 @@
 
 We first thought of letting the guarantee fall to nothing at the edge of retention. Three nodes there would then have stopped every order until they had regained a tenth of the log. Going by the nodes' own figure of retention would have been too late on short logs, since a slow node's report is seconds old.
 
+Our first fix also followed three nodes whose disks were full, and whose pace was nil. Another controller's urgent orders then waited for up to 6 s. Only a node that says that it gets on counts now.
+
 **Cost.** Beside three such nodes a controller gets less than its guarantee. With 40 controllers and a pace of 2 MB a second, each is sure of 17 KB a second.
 
 **Test.** `HighGuarantee`, and the seeds of `sim --slow-nodes` from 1000 on.

@@ -224,8 +224,8 @@ void Replica::start(Store& store, Links& links, Time now) {
   clerk_->kept_values = [this] {
     const uint64_t room =
         large_values_ ? large_values_->service().allocator().half_bytes() : UINT64_MAX;
-    return rollcall::ValueBackstop::Share{std::min(options_.blob_limits.retain_bytes, room),
-                                          blobs::kMaxHistoryBlobs};
+    return rollcall::ValueWindow::Share{std::min(options_.blob_limits.retain_bytes, room),
+                                        blobs::kMaxHistoryBlobs};
   };
   courier_ = std::make_unique<state::Courier>(settings_, *keeper_, node_->links());
   router_->add(*courier_, Router::Order::kAfterProtocol);

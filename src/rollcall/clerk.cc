@@ -32,8 +32,8 @@ constexpr double kLogInUse = 1.0 / 8;
 constexpr Duration kGivenUpInterval = 30s;
 constexpr Duration kLookAtStreamsInterval = 200ms;
 
-std::string_view describe(BackPressure::GivenUp reason) {
-  using enum BackPressure::GivenUp;
+std::string_view describe(GivenUp reason) {
+  using enum GivenUp;
   if (reason == kSilent) return "no report has come for seconds";
   if (reason == kStandsStill) return "the reports have shown no progress for seconds";
   if (reason == kPastRetention) return "retention has already passed the reported position";
@@ -297,7 +297,8 @@ PositionReport Clerk::own_position(Source caller, Question question, Round round
     report.retention = {.used = uint16_t(std::min(gauge_.used(), 1.5) * RetentionReport::kWhole),
                         .log_size = RetentionReport::size_of(history_bytes_),
                         .values_size = RetentionReport::size_of(kept_values().bytes),
-                        .gets_on = gauge_.gets_on(caller),
+                        .flags = uint8_t((gauge_.gets_on(caller) ? RetentionReport::kGetsOn : 0) |
+                                         (gauge_.is_present() ? RetentionReport::kIsPresent : 0)),
                         .pace = RetentionReport::size_of(gauge_.bytes_per_s()),
                         .backlog = RetentionReport::size_of(gauge_.backlog_bytes())};
   }

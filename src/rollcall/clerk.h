@@ -59,7 +59,7 @@ class Clerk final : public Service {
   // all.
   void set_history_bytes(uint64_t bytes);
   // How many bytes of large values this node keeps, and how many values.
-  std::function<ValueBackstop::Share()> kept_values = [] { return ValueBackstop::Share(); };
+  std::function<ValueWindow::Share()> kept_values = [] { return ValueWindow::Share(); };
 
   // Told which nodes this controller has stopped waiting for, and why. A liar could bring that
   // about in every round, so what happens within half a minute is told together.

@@ -48,7 +48,7 @@ void OverloadFloor::note_round(Time now, const Sample& sample) {
     if (now >= last_full + kFirstStand) stand_ = kLongestStand;
   } else {
     overload_began_ = overload_began_.value_or(now);
-    if (now < *overload_began_ + kLongestHiccup || !sample.is_any_at_backstop) return;
+    if (now < *overload_began_ + kLongestHiccup || !sample.is_any_window_full) return;
     is_in_force_ = true;
     stand_ = kFirstStand;
   }

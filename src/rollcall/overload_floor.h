@@ -21,7 +21,7 @@ class OverloadFloor {
     Duration interval;     // between two rounds
     uint64_t taken_bytes;  // of all streams, by all but the slowest few nodes
     bool is_full;
-    bool is_any_at_backstop;  // The floor comes into force only then.
+    bool is_any_window_full;  // The floor comes into force only then.
   };
 
   void note_round(Time now, const Sample& sample);

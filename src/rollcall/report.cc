@@ -155,10 +155,15 @@ std::optional<Position> believe(std::span<Position> versions, size_t enough) {
                       [&](const Position& each) { return *each.retention.*field; });
     return *fresh[enough - 1].retention.*field;
   };
+  uint8_t flags = 0;
+  for (const auto flag : {RetentionReport::kGetsOn, RetentionReport::kIsPresent}) {
+    const auto has_it = [flag](const Position& each) { return each.retention->has(flag); };
+    if (size_t(std::ranges::count_if(fresh, has_it)) >= enough) flags |= flag;
+  }
   believed.retention = {worst_borne_out(&RetentionReport::used, std::greater()),
                         worst_borne_out(&RetentionReport::log_size, std::less()),
                         worst_borne_out(&RetentionReport::values_size, std::less()),
-                        worst_borne_out(&RetentionReport::gets_on, std::greater()),
+                        flags,
                         worst_borne_out(&RetentionReport::pace, std::less()),
                         worst_borne_out(&RetentionReport::backlog, std::greater())};
   return believed;

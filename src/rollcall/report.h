@@ -94,8 +94,11 @@ struct RetentionReport {
   // What its log is sure to keep, and how much it keeps of large values.
   uint8_t log_size = kUnlimited;
   uint8_t values_size = kUnlimited;
-  // Not 0 if it gets on, though its position may stand. See RetentionGauge::gets_on().
-  uint8_t gets_on = 0;
+  enum Flag : uint8_t {
+    kGetsOn = 1,  // though its position may stand: see RetentionGauge::gets_on()
+    kIsPresent = 2,
+  };
+  uint8_t flags = 0;
   // The sizes of what it takes in a second, and of what it lacks. They count where logs trim by
   // age.
   uint8_t pace = 0;
@@ -105,7 +108,8 @@ struct RetentionReport {
   static uint8_t size_of(uint64_t bytes);
   static uint64_t bytes_of(uint8_t size);
 
-  auto fields() { return std::tie(used, log_size, values_size, gets_on, pace, backlog); }
+  auto fields() { return std::tie(used, log_size, values_size, flags, pace, backlog); }
+  bool has(Flag flag) const { return (flags & flag) != 0; }
 };
 
 // The short report that back-pressure asks for. Zeros are that of a node that has not answered.

@@ -33,6 +33,8 @@ class RetentionGauge {
   double used() const { return used_ - excused(); }
   // Whether the node has just got on with what it lacks of the source, or with something older.
   bool gets_on(Source source) const;
+  // It has been at work ever since it last had everything, so used() excuses no absence.
+  bool is_present() const { return is_present_ && excused() == 0; }
   // What this node has lately taken, and about how much it has yet to take.
   uint64_t bytes_per_s() const { return uint64_t(bytes_per_s_); }
   uint64_t backlog_bytes() const { return excused() > 0 ? 0 : uint64_t(backlog_bytes_); }
@@ -53,7 +55,7 @@ class RetentionGauge {
   double used_ = 0;
   double used_in_work_ = 0;  // the most of the streams that have just got on
   double least_since_return_ = 0;
-  bool is_present_ = false;  // It has been at work ever since it last had everything.
+  bool is_present_ = false;
   Time at_edge_until_ = Time::min();
   uint64_t entry_bytes_ = 0;  // of all so far
   uint64_t taken_bytes_ = 0;  // with the values, as of the last step

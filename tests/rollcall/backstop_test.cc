@@ -47,8 +47,7 @@ TEST_F(Backstop, ANodeIsPastRetentionThoughTheLogStillBeginsBeforeAJump) {
   jump_seqs_ = kLeastJumpSeqs;
   reads_reports_past_jump_ = true;
   run_for(20s);
-  EXPECT_EQ(pressure_->take_given_up()[BackPressure::GivenUp::kPastRetention],
-            std::vector{NodeId(kSlow)});
+  EXPECT_EQ(pressure_->take_given_up()[GivenUp::kPastRetention], std::vector{NodeId(kSlow)});
 }
 
 TEST_F(Backstop, NodesThatAreOffKeepTheFirstValueAfterAStartWaitingOnlyBriefly) {
@@ -103,7 +102,7 @@ TEST_F(Backstop, TheStartOfABurstStaysWithinTheAgeOfRetention) {
 }
 
 TEST_F(Backstop, TheControllerSaysOnceWhyItHasStoppedWaitingForANode) {
-  using enum BackPressure::GivenUp;
+  using enum GivenUp;
   site_bytes_per_s_ = uint64_t(kCapacity / 4);
   start_with_window(kShare);
   set(1, 1, 0, /*is_silent=*/true);
@@ -111,13 +110,12 @@ TEST_F(Backstop, TheControllerSaysOnceWhyItHasStoppedWaitingForANode) {
   set(3, 1, kCapacity / 20);
   run_for(30s);
   EXPECT_EQ(pressure_->take_given_up(),
-            (BackPressure::GivenUpNodes{{kSilent, {NodeId(1)}},
-                                        {kStandsStill, {NodeId(2)}},
-                                        {kBelowDeclaredRate, {NodeId(2), NodeId(3)}}}));
+            (GivenUpNodes{{kSilent, {NodeId(1)}},
+                          {kStandsStill, {NodeId(2)}},
+                          {kBelowDeclaredRate, {NodeId(2), NodeId(3)}}}));
   retain_bytes_ = 2 * kShare;
   run_for(10s);
-  EXPECT_EQ(pressure_->take_given_up(),
-            (BackPressure::GivenUpNodes{{kPastRetention, {NodeId(3)}}}));
+  EXPECT_EQ(pressure_->take_given_up(), (GivenUpNodes{{kPastRetention, {NodeId(3)}}}));
 }
 
 }  // namespace

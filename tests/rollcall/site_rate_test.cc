@@ -216,6 +216,16 @@ TEST_F(TwoSpeeds, TheSlowestKeepNoHoldIfTheOverloadHasEndedAtTheRestart) {
   EXPECT_GT(run_for(3s), 0.95 * kCapacity / 2);
 }
 
+TEST_F(TwoSpeeds, ButThreeOfThemStillSetThePace) {
+  run_for(60s);
+  set(13, 7, kCapacity);
+  offered_bytes_per_s_ = kCapacity / 2;
+  start_with_window(kShare);
+  run_for(17s);
+  EXPECT_NEAR(run_for(60s), kSlowest, kSlowest / 10);
+  EXPECT_LT(worst_lag_s_[10] * kSlowest, 1.25 * kShare);
+}
+
 TEST_F(OverloadedCluster, LiarsCannotHalveTheRateOverAndOver) {
   run_for(20s);
   set(10, 2, kMessageBytes);

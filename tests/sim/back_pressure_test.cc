@@ -1,6 +1,5 @@
 // Whole simulated clusters whose controllers are offered more than the nodes can take.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "lab/rogue/perjury.h"
 #include "lab/sim/replay.h"
@@ -189,10 +188,12 @@ class SixSlowNodes : public testing::Test {
   static constexpr size_t kBytes = 30'000;
 
   explicit SixSlowNodes(std::vector<NodeId> controllers = {NodeId(12), NodeId(26), NodeId(18)},
-                        uint64_t retain_bytes = 12 * MiB)
+                        uint64_t retain_bytes = 12 * MiB,
+                        uint64_t site_bytes_per_s = kDefaultSiteBytesPerS)
       : world_({.shape = *Shape::parse("3x3x3"),
                 .controllers = std::move(controllers),
-                .machine = {.log = {.segment_bytes = 2 * MiB, .retain_bytes = retain_bytes}}}) {}
+                .machine = {.log = {.segment_bytes = 2 * MiB, .retain_bytes = retain_bytes}},
+                .site_bytes_per_s = site_bytes_per_s}) {}
 
   // The last three of them take `quicker_bytes_per_s`.
   void slow_down(uint64_t quicker_bytes_per_s) {
@@ -264,7 +265,8 @@ TEST_F(SixSlowNodes, NorIfAllControllersThenRestartTogether) {
 
 class TwoSlowerStill : public SixSlowNodes {
  protected:
-  TwoSlowerStill() : SixSlowNodes({NodeId(2), NodeId(13), NodeId(6)}) {}
+  explicit TwoSlowerStill(uint64_t site_bytes_per_s = kDefaultSiteBytesPerS)
+      : SixSlowNodes({NodeId(2), NodeId(13), NodeId(6)}, 12 * MiB, site_bytes_per_s) {}
 
   void slow_down_two_to(uint64_t bytes_per_s) {
     for (const uint32_t node : {20, 5, 18, 23, 3, 9})
@@ -289,14 +291,32 @@ TEST_F(TwoSlowerStill, NorWhenTheLoadMovesBetweenTheControllers) {
 
 // These two take less than the declared rate, and could be liars. So the promise leaves them out.
 // See journal/overload-loses-nothing.md.
-TEST_F(TwoSlowerStill, KnownIssueOfThoseThatTakeLittleOverHalf) {
+TEST_F(TwoSlowerStill, ThatTakeLittleOverHalfAreTheOnlyOnesToLoseAndSaySo) {
   slow_down_two_to(kSlowBytesPerS * 51 / 100);
-  const auto has_gap = [&](uint32_t node) {
-    return world_.machine(NodeId(node)).status().state == State::kBehindRetention;
+  const std::set two{NodeId(1), NodeId(14)};
+  const auto has_gap = [&](NodeId node) {
+    return world_.machine(node).status().state == State::kBehindRetention;
   };
-  for (int second = 0; second < 120 && !has_gap(1) && !has_gap(14); ++second) offer(1s);
+  for (int second = 0; second < 120 && std::ranges::none_of(two, has_gap); ++second) offer(1s);
+  offer(10s);
+  const auto lacks_only_what_it_admits = [&](Source source) {
+    return std::ranges::all_of(world_.behind(source),
+                               [&](NodeId node) { return two.contains(node) && has_gap(node); });
+  };
+  EXPECT_TRUE(world_.run_until(
+      [&] { return std::ranges::all_of(world_.sources(), lacks_only_what_it_admits); }, 60s));
   EXPECT_EQ(world_.violation(), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap(1) || has_gap(14)) << "a gap", "a gap");
+}
+
+class TwoAtTheDeclaredRate : public TwoSlowerStill {
+ protected:
+  TwoAtTheDeclaredRate() : TwoSlowerStill(kSlowBytesPerS / 3) {}
+};
+
+TEST_F(TwoAtTheDeclaredRate, LoseNothingThoughTheyTakeLittleOverHalf) {
+  slow_down_two_to(kSlowBytesPerS * 51 / 100);
+  offer(60s);
+  expect_no_loss(kSlowBytesPerS / 3);
 }
 
 class ReimagedControllers : public SixSlowNodes {

@@ -1,4 +1,5 @@
 // A plane that is off hides the next one from most trees of the controller's roll call.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/sim/world.h"
@@ -61,6 +62,30 @@ TEST(HiddenPlane, ALiarCannotSpeakForItBelowTheDeclaredRate) {
   };
   const Duration for_the_outage = offer(5s);
   EXPECT_EQ(offer(6s), for_the_outage);
+}
+
+// A plane and a liar are more faults than the budget. The liar is on the only path of the slow
+// node's reports, and drops them. See journal/bugs/dead-plane-hides-slow-nodes.md.
+TEST(HiddenPlane, KnownIssueOfALiarThatHidesANodeWhichTakesTheDeclaredRate) {
+  World world({.shape = *Shape::parse("4x4x4"),
+               .controllers = {NodeId(0)},
+               .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = kRetainBytes}},
+               .site_bytes_per_s = kSlowBytesPerS / 5});
+  ASSERT_TRUE(world.settle(5s));
+  for (const NodeId node : world.nodes()) world.machine(node).set_paused(node.value / 16 == 1);
+  world.machine(NodeId(48)).intercept({.on_send = [](Port, const Frame& frame) {
+    return !std::holds_alternative<RollAnswer>(frame);
+  }});
+  world.network().set_receive_rate(kHidden, kSlowBytesPerS);
+  const auto has_gap = [&] {
+    return world.machine(kHidden).status().state == State::kBehindRetention;
+  };
+  for (Duration passed{}; passed < 30s && !has_gap(); passed += 10ms, world.run_for(10ms)) {
+    if (world.controller(kSource).publisher()->waiting() < 10)
+      world.publish(kSource, kMessageBytes, false, Content::kPooled);
+  }
+  EXPECT_EQ(world.violation(), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap()) << "a gap", "a gap");
 }
 
 // Whether the hidden plane goes on after retention has passed it, while that other plane stays off.

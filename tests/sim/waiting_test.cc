@@ -60,6 +60,27 @@ TEST_F(Waiting, GoesOnAfterTheControllerWasPaused) {
   expect_no_loss();
 }
 
+TEST_F(Waiting, GoesOnWhileTheReportsOfConnectedNodesAreHeldUp) {
+  slow_down(400'000);
+  offer(6s);
+  for (const NodeId node : kThree) {
+    world.machine(node).intercept({.on_send = [](Port, const Frame& frame) {
+      return !std::holds_alternative<RollAnswer>(frame);
+    }});
+  }
+  offer(20s);
+  for (const NodeId node : kThree) world.machine(node).intercept({});
+  expect_no_loss();
+}
+
+TEST_F(Waiting, EndsOnceTheSlowNodesAreOff) {
+  slow_down(400'000);
+  offer(6s);
+  for (const NodeId node : kThree) world.machine(node).lose_power();
+  offer(11s);
+  EXPECT_GT(offer(1s), 2 * MiB);
+}
+
 class HighGuarantee : public Waiting {
  protected:
   HighGuarantee() : Waiting({.segment_bytes = 512 * KiB, .retain_bytes = 8 * MiB}, 1'000'000) {}
@@ -77,6 +98,42 @@ TEST_F(HighGuarantee, ButNotToTwo) {
     world.network().set_receive_rate(node, 400'000);
   offer(10s, 60ms);
   EXPECT_GT(offer(6s, 60ms), 98 * kMessageBytes);
+}
+
+TEST_F(HighGuarantee, NorToThreeThatStandStill) {
+  offer(1s, 60ms);
+  for (const NodeId node : kThree) world.machine(node).set_extra_sync_time(1h);
+  offer(4s);
+  EXPECT_GT(offer(4s), 4 * 900'000u);
+}
+
+// It logs its own next messages before all that it has missed, and so trims them much too soon.
+TEST(ControllerThatWasCutOff, DoesNotJudgeASlowNodeByItsOwnLog) {
+  World world({.shape = *Shape::parse("3x3x3"),
+               .controllers = {NodeId(0), NodeId(13)},
+               .machine = {.log = {.segment_bytes = 512 * KiB, .retain_bytes = 8 * MiB}},
+               .site_bytes_per_s = 300'000});
+  ASSERT_TRUE(world.settle(5s));
+  world.network().set_receive_rate(NodeId(26), 800'000);
+  const auto offer = [&](Duration length) {
+    for (; length > 0s; length -= 10ms, world.run_for(10ms)) {
+      for (const Source source : world.sources()) {
+        if (world.controller(source).publisher()->waiting() < 8)
+          world.publish(source, kMessageBytes, false, Content::kPooled);
+      }
+    }
+  };
+  for (const Duration absence : {8s, 10s, 12s}) {
+    offer(8s);
+    for (const Port port : world.ports()) world.network().set_cut(NodeId(13), port, true);
+    offer(absence);
+    for (const Port port : world.ports()) world.network().set_cut(NodeId(13), port, false);
+  }
+  offer(8s);
+  auto given_up = world.machine(NodeId(13)).clerk().back_pressure()->take_given_up();
+  EXPECT_THAT(given_up[rollcall::GivenUp::kPastRetention], testing::IsEmpty());
+  EXPECT_NE(world.machine(NodeId(26)).status().state, State::kBehindRetention);
+  EXPECT_EQ(world.violation(), "");
 }
 
 class ThreeNodesOff : public Waiting, public testing::WithParamInterface<Level> {

@@ -1,4 +1,4 @@
-#include "rollcall/value_backstop.h"
+#include "rollcall/value_window.h"
 
 #include <gtest/gtest.h>
 
@@ -13,23 +13,23 @@ constexpr uint64_t kValueBytes = 10 * MiB;
 
 class Values : public testing::Test {
  protected:
-  Values() { backstop_.set_share({3 * kValueBytes, 100}); }
+  Values() { window_.set_share({3 * kValueBytes, 100}); }
 
   // Offers a value every 100 ms for 100 s, and returns how many went. The first `stuck` nodes say
   // that they have none.
   uint64_t send(size_t stuck, size_t entry_bytes = 0) {
     const Seq before = sent_;
     for (int tick = 0; tick < 1000; ++tick) {
-      backstop_.note_entries(entry_bytes);
-      most_taken_ = std::max(most_taken_, backstop_.pay(100ms).own);
-      if (backstop_.may_send(kFew)) backstop_.note_value(++sent_, kValueBytes);
+      window_.note_entries(entry_bytes);
+      most_taken_ = std::max(most_taken_, window_.pay(100ms).own);
+      if (window_.may_send(kFew)) window_.note_value(++sent_, kValueBytes);
       for (NodeId node; node.value < kNodes; ++node)
-        backstop_.note_position(node, node.value < stuck ? Seq() : sent_, /*is_back=*/false);
+        window_.note_position(node, node.value < stuck ? Seq() : sent_, /*is_back=*/false);
     }
     return sent_ - before;
   }
 
-  ValueBackstop backstop_{kNodes, {.guaranteed_bytes_per_s = MiB / 4.0, .site_bytes_per_s = MiB}};
+  ValueWindow window_{kNodes, {.guaranteed_bytes_per_s = MiB / 4.0, .site_bytes_per_s = MiB}};
   Seq sent_;
   Duration most_taken_{};
 };
@@ -39,23 +39,23 @@ TEST_F(Values, GoAtAnyRateWhileAllNodesKeepUp) { EXPECT_EQ(send(0), 1000); }
 TEST_F(Values, AFewNodesHoldThemToTheDeclaredRateAndLeaveHalfOfItToEntries) {
   send(kFew);
   EXPECT_EQ(send(kFew), 10);
-  EXPECT_EQ(backstop_.laggards(), (std::vector{NodeId(0), NodeId(1)}));
+  EXPECT_EQ(window_.laggards(), (std::vector{NodeId(0), NodeId(1)}));
   EXPECT_EQ(send(kFew, /*entry_bytes=*/MiB), 5);
   EXPECT_EQ(most_taken_, 50ms);
 }
 
 TEST_F(Values, ThatTheLogsMayOvertakeGetTheWholeDeclaredRateUntilTheyArePaidFor) {
-  backstop_.note_fill(0, MiB);
-  backstop_.note_other_value(kValueBytes);
-  backstop_.note_fill(0, MiB);
-  backstop_.note_fill(MiB, MiB);
-  EXPECT_EQ(backstop_.pay(1s).all, 500ms);
+  window_.note_offset(0, MiB);
+  window_.note_other_value(kValueBytes);
+  window_.note_offset(0, MiB);
+  window_.note_offset(MiB, MiB);
+  EXPECT_EQ(window_.pay(1s).all, 500ms);
   for (int second = 1; second < 10; ++second) {
-    backstop_.note_fill(MiB + 1, MiB);
-    EXPECT_EQ(backstop_.pay(1s).all, 1s);
+    window_.note_offset(MiB + 1, MiB);
+    EXPECT_EQ(window_.pay(1s).all, 1s);
   }
-  backstop_.note_fill(MiB + 1, MiB);
-  EXPECT_EQ(backstop_.pay(1s).all, 0s);
+  window_.note_offset(MiB + 1, MiB);
+  EXPECT_EQ(window_.pay(1s).all, 0s);
 }
 
 TEST_F(Values, MoreNodesHoldThemToTheGuaranteedRate) {
@@ -64,18 +64,18 @@ TEST_F(Values, MoreNodesHoldThemToTheGuaranteedRate) {
 }
 
 TEST_F(Values, ThatAreUnderWayCountBeyondTheHeadroom) {
-  backstop_.set_share({kValueBytes, 100, /*headroom_bytes=*/kValueBytes});
-  backstop_.set_under_way(2 * kValueBytes);
-  EXPECT_TRUE(backstop_.may_send(kFew));
-  backstop_.set_under_way(2 * kValueBytes + 1);
-  EXPECT_FALSE(backstop_.may_send(kFew));
+  window_.set_share({kValueBytes, 100, /*headroom_bytes=*/kValueBytes});
+  window_.set_under_way(2 * kValueBytes);
+  EXPECT_TRUE(window_.may_send(kFew));
+  window_.set_under_way(2 * kValueBytes + 1);
+  EXPECT_FALSE(window_.may_send(kFew));
 }
 
 TEST_F(Values, NodesThatAreBackFromAnOutageMayGoOnLackingWhatTheyMissed) {
   send(kFew + 1);
   for (NodeId node; node.value <= kFew; ++node)
-    backstop_.note_position(node, Seq(), /*is_back=*/true);
-  EXPECT_TRUE(backstop_.may_send(kFew));
+    window_.note_position(node, Seq(), /*is_back=*/true);
+  EXPECT_TRUE(window_.may_send(kFew));
 }
 
 }  // namespace

@@ -9,12 +9,12 @@
 namespace toruscast::rollcall {
 
 // A node may lack a share of the values that the others keep. Past that the next value waits: for
-// a slow minority only until the site's declared rate has paid for the earlier ones, and for more
+// one or two nodes only until the site's declared rate has paid for the earlier ones, and for more
 // nodes until the guaranteed rate has.
 //
 // Values are counted apart from the entries, because one may be worth many seconds of the declared
 // rate. A liar could otherwise stop all messages for that long.
-class ValueBackstop {
+class ValueWindow {
  public:
   struct Share {
     uint64_t bytes = UINT64_MAX;
@@ -27,7 +27,7 @@ class ValueBackstop {
     double own_part = 1;  // of the site's rate
   };
 
-  ValueBackstop(size_t nodes, Rates rates)
+  ValueWindow(size_t nodes, Rates rates)
       : nodes_(nodes), rates_(rates), guarantee_(rates.guaranteed_bytes_per_s) {}
 
   void set_rates(Rates rates);
@@ -46,8 +46,8 @@ class ValueBackstop {
   // values, and so is not left for entries. That is at most half, unless the values are overdue.
   SharedRate::Times pay(Duration passed);
   // A value goes when the logs trim its message. So those that the site's rate has not paid for are
-  // overdue once the fill has grown by this much since.
-  void note_fill(uint64_t fill, uint64_t most_growth);
+  // overdue once the offset has grown by this much since.
+  void note_offset(uint64_t offset, uint64_t most_growth);
 
   // The node has every value up to this seq. If it is back from an outage, it holds nothing back
   // unless it loses yet more ground. `most_bytes` may lower its share.
@@ -56,8 +56,8 @@ class ValueBackstop {
   // The bytes of the values after this seq, where a small one counts for its place in the share.
   uint64_t bytes_after(Seq position) const { return sent_.end() - sent_.after(position); }
 
-  // `hidden` is the position of a further node, which never counts as more than a minority.
-  bool may_send(size_t slow_minority, std::optional<Seq> hidden = {}) const;
+  // `hidden` is the position of a further node, which never counts as one of three.
+  bool may_send(size_t fault_budget, std::optional<Seq> hidden = {}) const;
   // The nodes that lack all that they may.
   std::vector<NodeId> laggards() const;
   bool is_laggard(NodeId id) const;
@@ -83,9 +83,9 @@ class ValueBackstop {
   double own_debt_ = 0;
   double others_debt_ = 0;
   double entries_debt_ = 0;
-  // What is left of the values' debt as it was at that fill.
+  // What is left of the values' debt as it was at that offset.
   double oldest_debt_ = std::numeric_limits<double>::max();
-  std::optional<uint64_t> oldest_debt_fill_;  // none for what is owed at the start
+  std::optional<uint64_t> oldest_debt_offset_;  // none for what is owed at the start
   bool are_values_overdue_ = false;
 };
 
