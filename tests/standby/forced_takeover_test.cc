@@ -1,4 +1,5 @@
-// The sentinels that a forced quorum leaves out can acknowledge writes that its takeover never sees.
+// The sentinels that a forced quorum leaves out can acknowledge writes that its takeover never
+// sees.
 #include "tests/standby/standby_fixture.h"
 
 namespace toruscast::lab {
