@@ -119,7 +119,11 @@ class CrawlingDisk(ClusterTest):
         self.nodes[0].publish_lines([message_line(os.urandom(40_000), "routes", str(key)) for key in range(32)])
         HungDiskIsReported.set_disks([node], b"c")
         node.send_signal(signal.SIGCONT)
-        self.assertLess(len(wait_until(lambda: list(node.data.glob("state-*")), "a value is saved")), 8)
+        saved = 0
+        while saved < 8:
+            more = wait_until(lambda: len(list(node.data.glob("state-*"))) - saved, "more values are saved")
+            self.assertLess(more, 8)
+            saved += more
         HungDiskIsReported.set_disks([node], b"q")
         wait_until(lambda: len(list(node.data.glob("state-*"))) == 32, "all are saved")
 
