@@ -217,11 +217,11 @@ Time WriteIntent::step(Time now) {
   if (parts_.keeper.table(parts_.own).last_seq() < written_) return Time::max();
   if (!announced_) announced_ = find_in_table();
   if (!announced_) return Time::max();
-  announced_->is_over |= now >= announced_->asked_at + kAbandonedAfter;
-  if (!announced_->is_over) return now + kLookAtIntentAfter;
   const Result<Ownership> ownership = parts_.owners.ownership(topic_);
-  if (!ownership || !ownership->owner() || ownership->newest.source != parts_.own)
-    return Time::max();
+  const bool is_deposed = ownership && ownership->newest.source != parts_.own;
+  announced_->is_over |= is_deposed || now >= announced_->asked_at + kAbandonedAfter;
+  if (!announced_->is_over) return now + kLookAtIntentAfter;
+  if (!ownership || !ownership->owner() || is_deposed) return Time::max();
   if (announced_->withdrawn_at == Seq()) {
     if (!finish_if_contested()) return now + kLookAtIntentAfter;
     const auto seq = delete_rows();

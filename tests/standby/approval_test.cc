@@ -1,4 +1,6 @@
 // A thief tries to install, replay or delete a table on a topic that needs approvals.
+#include <gtest/gtest-spi.h>
+
 #include "tests/standby/approval_fixture.h"
 
 namespace toruscast::lab {
@@ -305,6 +307,28 @@ TEST_F(Approvals, TheKeysOfFormerApproversAreNotEnoughToPassForATakeover) {
   ASSERT_EQ(send(b, "key", "bad"), "");
   EXPECT_THAT(get("key"), HasSubstr("needs approvals"));
   EXPECT_THAT(subscribe(b), ElementsAre("good"));
+}
+
+// A known issue: see journal/bugs/forged-rank-blocks-a-key.md.
+TEST_F(Approvals, ASuccessorCanChangeAKeyThatAThiefHasGivenAFarRank) {
+  put(a, "key", "good");
+  require({4, 5, 6});
+  Signed forged = approve("key", "bad");
+  uint8_t approver = 0;
+  for (Approval& each : forged) each.sign({++approver}, uint64_t{1} << 60);
+  ThiefStamper& thief = steal(a, 0);
+  thief.record = record_of(forged);
+  thief.record->is_inherited = true;
+  ASSERT_EQ(send(a, "key", "bad"), "");
+  revoke(a);
+  start_successor(a);
+  ASSERT_EQ(world.take_over(a, /*accepts_risk=*/true), "");
+  const std::string refusal = send(a, "key", "new", approve("key", "new", {4, 5}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, ""), "approved again");
+
+  ASSERT_EQ(world.take_over(b), "");
+  ASSERT_EQ(send(b, "key", "new", approve("key", "new", {4, 5})), "");
+  EXPECT_EQ(get("key"), "new");
 }
 
 TEST_F(Approvals, ACopyWithFormerApprovalsStaysInTheHistoryOnceItIsReplaced) {

@@ -99,6 +99,17 @@ TEST_F(HandingOver, LaterTermsKnowWhichWritesCameTooLate) {
   EXPECT_FALSE(owner.has_missed(a, later));
 }
 
+TEST_F(HandingOver, AnAnnouncementFromBeforeATakeBackIsMadeAgain) {
+  const std::string text = text_of(approve("key", "value"));
+  const MessageView message{
+      .topic = kShared, .key = "key", .data = as_bytes("value"), .approvals = as_bytes(text)};
+  ASSERT_TRUE(world.send(a, message, {}));
+  for (const Source source : {b, a}) ASSERT_EQ(world.take_over(source), "");
+  const Seq taken_back = at(a).keeper().table(a).last_seq();
+  ASSERT_TRUE(world.run_until([&] { return !world.send(a, message, {}); }, 5s));
+  EXPECT_TRUE(has_row(a, kIntentKey, taken_back));
+}
+
 // The owner is cut off that long after an approved change has reached it.
 class LateWrite : public HandingOver, public testing::WithParamInterface<int> {
  protected:
