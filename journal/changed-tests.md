@@ -595,8 +595,10 @@ Each old form was made to fail by the delay that is named, and the new form pass
 
 ## Announced changes, rank marks and vouched keys
 
-- `AValueOutlastsTheLateWriteOfAnOwnerThatWasCutOff` was expected to fail, and admitted its write past the owner's own rules. `LateWrite` replaces it. It cuts the owner off at four moments, and demands that whatever the new owner has served stays in force, also through a take-back. That may be the announced value.
-- `ApprovedChurn` runs as before without announcements, and once more with them. It sends nothing to a controller that has yet to learn that it has the topic again.
+- `AValueOutlastsTheLateWriteOfAnOwnerThatWasCutOff` is now `AValueOutlastsALateWriteThatWasNotAnnounced`, and is still expected to fail. `LateWrite` is its counterpart with announcements. It cuts the owner off at four moments, and demands that whatever the new owner has served stays in force, also through a take-back. That may be the announced value.
+- `ApprovedChurn` runs as before without announcements, and once more with them. It excuses a refusal by a controller that has yet to learn that it has the topic again.
+- `HandingOver::admit` asks again until the announcement is final. A cut-off owner's never is, so `LaterTermsKnowWhichWritesCameTooLate` makes its late write without one.
+- The suite `approvals` no longer excuses a key whose change was under way when its owner failed.
 - `ARevokedOwnersRanksCount…` needs a lost tree, so its nodes now forget the false stamp. The refusal that it expects now asks for new approvals.
 - The thieves in `tests/standby` write the rank marks, or none of their entries would be valid.
 - `test_a_controller_that_has_handed_topics_on…` has names of 20 bytes in place of 40, since the rank marks take room. It still demands one topic that fits and one that is refused.

@@ -14,4 +14,4 @@ At level 4 the owner now [announces the change](../handing-over.md#announcing-a-
 
 **What is left.** A change is made without an announcement below level 4, and if `max_state_keys` leaves no room for two more rows. Its late write still makes nodes withhold the key until it is approved and published again.
 
-**Tests.** `LateWrite` and `ApprovedChurn.SoDoesEveryOneThatWasAnnouncedFirst` in `tests/standby`, and `Takeovers` in `tests/cluster/test_approvals.py`.
+**Tests.** `LateWrite` and `ApprovedChurn.SoDoesEveryOneThatWasAnnouncedFirst` in `tests/standby`, and `Takeovers` in `tests/cluster/test_approvals.py`. `AValueOutlastsALateWriteThatWasNotAnnounced` shows what is left, and is expected to fail.

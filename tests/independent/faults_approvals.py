@@ -47,7 +47,6 @@ class ApprovalFaults(NetworkFaults):
         self._owner, self._standby = self._villain, cluster.nodes[cluster.controllers[0]]
         self._folder, self._numbers = cluster.folder / "approvers", itertools.count(1)
         self._in_force: dict[str, list[tuple[int, list[str]]]] = collections.defaultdict(list)
-        self._unanswered: dict[str, float] = {}  # since when each key has had an approved change in doubt
         self._last_change, self._flaws = 0.0, itertools.cycle(FLAWS)
         self._writing = threading.Lock()  # A change with a higher number must have the newer approvals.
         self._readers = rng.sample(self.relays, 5)
@@ -101,13 +100,12 @@ class ApprovalFaults(NetworkFaults):
         """The record of used approvals must go with the topic, so each new owner is offered every replay."""
         with contextlib.ExitStack() as no_changes:
             with self._held({self._owner.id: kind}):
-                struck_at = time.time()
                 self._take_over(no_changes)
-            self._read_what_was_taken_over([key for key, since in self._unanswered.items() if since < struck_at])
+            self._read_what_was_taken_over()
         self.go_on()
         with contextlib.ExitStack() as no_changes:
             self._take_over(no_changes)
-            self._read_what_was_taken_over([])
+            self._read_what_was_taken_over()
         self.go_on()
 
     def owner_returns_amid_changes(self, kind: str) -> None:
@@ -147,10 +145,9 @@ class ApprovalFaults(NetworkFaults):
         for key in KEYS:
             self._change(self.rng, key, "replay")
 
-    def _read_what_was_taken_over(self, excused: list[str]) -> None:
-        """A change that was under way when its owner failed may take its key out of force, which is a known issue."""
+    def _read_what_was_taken_over(self) -> None:
         self.cluster.settle()
-        since, due = time.time(), [key for key in [*KEYS, COLD] if key not in excused]
+        since, due = time.time(), [*KEYS, COLD]
         in_parallel(lambda pair: wait_until(lambda: self._read(*pair)),
                     itertools.product(self.cluster.nodes.values(), due))
         self._note("approvals_handed_over", since=since, keys=due)
@@ -195,9 +192,6 @@ class ApprovalFaults(NetworkFaults):
         if outcome == "acknowledged" and not flaw:
             self._in_force[key].append((number, approvals))
             self._last_change = since
-            self._unanswered.pop(key, None)
-        elif outcome != "refused" and not flaw:
-            self._unanswered.setdefault(key, since)
 
     def _read_any(self, rng: random.Random) -> None:
         self._read(self.cluster.nodes[rng.choice(rng.choice([self._readers, list(self.cluster.nodes)]))],

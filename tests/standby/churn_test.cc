@@ -109,8 +109,7 @@ class ApprovedChurn : public Approvals, public testing::WithParamInterface<uint6
   // Like a session, it asks again for a write that is held.
   void write(Source source) {
     standby::StandbyService& service = *at(source).standby();
-    if (!service.takeover(kShared) || service.check_publish({.topic = kShared}))
-      return void(held.erase(source));
+    if (service.check_publish({.topic = kShared})) return void(held.erase(source));
     if (!held.contains(source)) {
       const std::string name = fmt::format("key-{}", random.below(keys_in_use));
       const Value value = random.one_in(5) ? Value() : std::to_string(++writes);
@@ -131,7 +130,9 @@ class ApprovedChurn : public Approvals, public testing::WithParamInterface<uint6
       key.changes.push_back(value.value_or("absent"));
     }
     if (refusal) {
-      EXPECT_FALSE(is_approved && refusal->kind == Refusal::kInvalid) << refusal->reason;
+      // A standby may have yet to learn that it has the topic again.
+      EXPECT_FALSE(is_approved && service.takeover(kShared) && refusal->kind == Refusal::kInvalid)
+          << refusal->reason;
     } else {
       EXPECT_TRUE(is_approved) << name;
     }

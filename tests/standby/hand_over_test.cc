@@ -1,4 +1,6 @@
 // Takeovers of a topic that needs approvals, while another controller still has writes under way.
+#include <gtest/gtest-spi.h>
+
 #include "tests/standby/approval_fixture.h"
 
 namespace toruscast::lab {
@@ -108,6 +110,21 @@ TEST_F(HandingOver, AnAnnouncementFromBeforeATakeBackIsMadeAgain) {
   const Seq taken_back = at(a).keeper().table(a).last_seq();
   ASSERT_TRUE(world.run_until([&] { return !world.send(a, message, {}); }, 5s));
   EXPECT_TRUE(has_row(a, kIntentKey, taken_back));
+}
+
+// A known issue below level 4 and in a full table: see
+// journal/bugs/late-write-of-a-cut-off-owner.md.
+TEST_F(HandingOver, AValueOutlastsALateWriteThatWasNotAnnounced) {
+  world.announces_changes = false;
+  put(a, "key", "acknowledged");
+  world.set_cut_off(world.host(a), true);
+  admit(a, "key", "late");
+  ASSERT_EQ(world.take_over(b), "");
+  world.mend();
+  ASSERT_TRUE(world.becomes_ready());
+  world.run_for(3s);
+  const std::string answer = get("key");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, "acknowledged"), "refused");
 }
 
 // The owner is cut off that long after an approved change has reached it.
