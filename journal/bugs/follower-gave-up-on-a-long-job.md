@@ -6,8 +6,8 @@
 
 **Cause.** One unanswered inquiry ended the wait for an overdue order, however long it had been seen running.
 
-**Fix.** An order that the last inquiry found running is asked about once more, 10 s later.
+**Fix.** An order that the last inquiry found running is asked about once more, 10 s later. The first version skipped that inquiry if another job's had found the node silent since, which a second model saw by reading.
 
-**Cost.** If its node has died, its line comes 10 s later.
+**Cost.** If its node has died, its line comes 10 s later, and takes an inquiry of its own.
 
 **Test.** `ALongJobOutlastsAShortSilenceOfItsNodeAtAnyTimeButNotALastingOne` in `tests/results/stream_test.cc`.

@@ -97,10 +97,11 @@ bool ResultStream::passes_over_silent(Open& open, Time now) {
     const auto found = silent_until_.find(node);
     return found != silent_until_.end() && now < found->second;
   };
-  if (!std::ranges::all_of(open.missing, is_silent)) return false;
+  if (open.has_second_chance || !std::ranges::all_of(open.missing, is_silent)) return false;
   if (now < open.added_at + patience_) {
     check_later(open, std::min(open.added_at + patience_, now + kStaysSilentFor));
   } else if (std::exchange(open.was_running, false)) {
+    open.has_second_chance = true;
     check_later(open, now + kStaysSilentFor);
   } else {
     note(open, {Outcome::kNoAnswer}, std::vector(open.missing));
@@ -132,16 +133,17 @@ bool ResultStream::end_inquiry(const Asking& asking, Time now) {
     if (result.outcome != Outcome::kNoAnswer) continue;
     for (const NodeId node : nodes) silent_until_[node] = now + kStaysSilentFor;
   }
-  const bool has_second_chance = is_given_up && open.was_running;
+  open.has_second_chance = is_given_up && open.was_running;
   open.was_running = is_running && !is_given_up && inquiry.has_all_answers();
   for (const auto& [result, nodes] : groups) {
-    if (is_final(result.outcome) || (is_given_up && !has_second_chance)) note(open, result, nodes);
+    if (is_final(result.outcome) || (is_given_up && !open.has_second_chance))
+      note(open, result, nodes);
   }
   if (open.is_complete) return true;
   const Time next =
-      now + (has_second_chance ? kStaysSilentFor
-                               : std::clamp<Duration>(now - open.added_at, kLeastCheckInterval,
-                                                      kMostCheckInterval));
+      now + (open.has_second_chance ? kStaysSilentFor
+                                    : std::clamp<Duration>(now - open.added_at, kLeastCheckInterval,
+                                                           kMostCheckInterval));
   check_later(open, is_overdue ? next : std::min(next, open.added_at + patience_));
   return true;
 }

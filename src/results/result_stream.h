@@ -44,6 +44,7 @@ class ResultStream {
     bool is_complete = false;
     // The last inquiry found it running. It then has a second chance, since a daemon may restart.
     bool was_running = false;
+    bool has_second_chance = false;  // It is asked about even if its nodes count as silent.
     Time added_at;
     Time check_at;
     size_t bytes = 0;

@@ -119,6 +119,8 @@ TEST(ResultStream, ALongJobOutlastsAShortSilenceOfItsNodeAtAnyTimeButNotALasting
   for (const Duration before : {3s, 6s, 9s, 12s, 15s, 18s}) {
     Followed followed("3x3", 1s);
     const Seq job = followed.launch({NodeId(7)});
+    followed.run(200ms);
+    followed.launch({NodeId(7)});  // The silence after its inquiry must not count for the first.
     followed.run(before);
     followed.torus[7].is_dead = true;
     followed.run(6s);
