@@ -107,6 +107,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [work-budgets](work-budgets.md) | A bounded share of a turn for each neighbour, and a flood of each kind of frame | Stands. |
 | [long-steps-under-floods](long-steps-under-floods.md) | Hashing the state with each entry, one malformed proposal on a connection, and the state's files a few at a time | Stands. |
 | [three-cannot-be-lying](three-cannot-be-lying.md) | Why publishers wait for the third slowest node, and what that costs | Stands. |
+| [back-pressure-in-four-parts](back-pressure-in-four-parts.md) | How that code is divided, and which guesses must stay while level 3 does | Stands. |
 
 ### The log (`src/log`)
 
@@ -299,6 +300,9 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 - [stranded-on-three-sentinels](bugs/stranded-on-three-sentinels.md): Entries that are stranded on a few sentinels
 - [too-many-closing-entries](bugs/too-many-closing-entries.md): After 512 failed starts in a row a controller never recovers by itself
 - [younger-keeper-refuses-absence](bugs/younger-keeper-refuses-absence.md): A younger keeper of a shared topic refuses a bare `KEY=0`
+- [forged-rank-blocks-a-key](bugs/forged-rank-blocks-a-key.md): A forged rank keeps a successor from changing a key (open).
+- [dead-plane-hides-slow-nodes](bugs/dead-plane-hides-slow-nodes.md): A plane that is off hides slow nodes from back-pressure.
+- [late-write-of-a-cut-off-owner](bugs/late-write-of-a-cut-off-owner.md): The late write of an owner that was cut off took an approved value out of force.
 
 ### Fixed as far as any rule can
 
@@ -387,7 +391,6 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [burst-passed-retain-age](bugs/burst-passed-retain-age.md): The start of a burst pushed a slow node past `retain_age_s`
 - [busy-nodes-seemed-to-stand-still](bugs/busy-nodes-seemed-to-stand-still.md): Slow nodes that were busy with one stream seemed to stand still on another
 - [clock-jump](bugs/clock-jump.md): A clock that jumped ahead for four seconds turned off retention by age
-- [dead-plane-hides-slow-nodes](bugs/dead-plane-hides-slow-nodes.md): A plane that is off hides slow nodes from back-pressure
 - [each-kill-let-a-slow-node-fall-further](bugs/each-kill-let-a-slow-node-fall-further.md): Each kill let a slow node fall further behind
 - [entries-limit-bytes](bugs/entries-limit-bytes.md): A low `max_entries_per_s` kept a controller below its `max_bytes_per_s`
 - [heavy-controllers-starve-a-light-one](bugs/heavy-controllers-starve-a-light-one.md): Busy controllers of a high weight push a slow node past retention on a light one
@@ -858,7 +861,6 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [unapproved-deletion-was-passed-in-silence](bugs/unapproved-deletion-was-passed-in-silence.md): A deletion from before approvals were required was passed over in silence
 - [withheld-keys-blocked-a-takeover](bugs/withheld-keys-blocked-a-takeover.md): An attacker's keys kept a standby from taking the topic over
 - [forced-takeover-erased-values](bugs/forced-takeover-erased-values.md): A takeover under a forced quorum erased values that a true quorum had acknowledged.
-- [late-write-of-a-cut-off-owner](bugs/late-write-of-a-cut-off-owner.md): The late write of an owner that was cut off took an approved value out of force.
 - [lost-ranks-let-an-older-value-back](bugs/lost-ranks-let-an-older-value-back.md): Lost ranks let an older approved value back.
 - [part-of-an-approved-transaction](bugs/part-of-an-approved-transaction.md): Part of an approved transaction could be published alone.
 - [takeovers-of-approved-topics](bugs/takeovers-of-approved-topics.md): Takeovers of topics that need approvals.

@@ -624,3 +624,11 @@ Each old form was made to fail by the delay that is named, and the new form pass
 - `KnownIssueOfThoseThatTakeLittleOverHalf` was expected to fail, but the promise leaves those two nodes out. With the same load it is now a plain test that only they lose anything, and say so. `TwoAtTheDeclaredRate` demands no loss of the same nodes once the site declares a rate that they take.
 - `KnownIssueOfFrequentRestarts` is now the plain test `FrequentRestarts`, and also demands half of the declared rate.
 - `TwoSpeeds.ButThreeOfThemStillSetThePace` plays the case that its neighbour had before it was changed, and demands what is promised now.
+
+## A second reading, from b9138fe2
+
+- `RandomOrders` demanded that a wait end only while the result says *succeeded*. It may now also end while that says *forgotten*, if the order has truly succeeded.
+- `settling_takes_a_quorum` counts only acknowledgements by controllers inside the cut. The second reader found that sound.
+- The roll from the last release compared each node's whole log, and the logs now trim. It compares their ends, demands that no node reports a loss, and compares one node's runs with all orders. A roll back from a dropped level now succeeds, so that case no longer demands "too old".
+- `test_samples` accepts *unknown* for the retry of a trimmed large order at level 3, which 0.4.0 answers too.
+- `SkippedCopy`, `test_origins` and the forced start of `test_consensus` run only at level 4.

@@ -362,7 +362,12 @@ class RandomOrders : public OrderStatus {
     if (is_final(said)) {
       ASSERT_EQ(said, truth) << seq;
     }
-    ASSERT_EQ(wait == kRuns, said == kSucceeded) << seq;
+    // A wait can also rest on a success whose result has been dropped.
+    if (said == kForgotten && wait == kRuns) {
+      ASSERT_EQ(truth, kSucceeded) << seq;
+    } else {
+      ASSERT_EQ(wait == kRuns, said == kSucceeded) << seq;
+    }
     if (!has_any_ended) {
       ASSERT_EQ(wait, kWaits) << seq;
     }
