@@ -417,6 +417,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [paused-controller-blamed-the-nodes](bugs/paused-controller-blamed-the-nodes.md): A controller that was paused blamed the nodes for its own silence.
 - [restart-let-waiting-values-pass](bugs/restart-let-waiting-values-pass.md): A restart let every large value pass that was waiting.
 - [bare-connections-kept-the-daemon-busy](bugs/bare-connections-kept-the-daemon-busy.md): Bare connections to the link port kept the daemon busy.
+- [mute-name-server-held-up-a-start](bugs/mute-name-server-held-up-a-start.md): A mute name server held up a start.
 
 ### Fixed: the quorum and readiness
 
@@ -691,6 +692,7 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [key-filter-beside-an-old-daemon](bugs/key-filter-beside-an-old-daemon.md): `apply --key` handed nothing over beside a daemon of 0.3.0.
 - [waiting-orders-held-evicted-values](bugs/waiting-orders-held-evicted-values.md): Large orders that waited in `apply` kept the node's room.
 - [deletion-missed-after-a-fence](bugs/deletion-missed-after-a-fence.md): `apply --deletions` missed a deletion after a revocation.
+- [follower-gave-up-on-a-long-job](bugs/follower-gave-up-on-a-long-job.md): `applied --follow` gave up on a long job at a restart of its node's daemon.
 
 ### Fixed: large values
 

@@ -211,7 +211,7 @@ class Roll(WithApply, KeysTest):
             self.assertGreater(min(kept), min(sent), "the logs have trimmed during the rolls")
             self.assertEqual(kept, {seq: digest for seq, digest in sent.items() if seq >= min(kept)})
         wait_until(lambda: self.launches.read_text().count("\n") >= len(sent), "every order has run")
-        for node in self.others([self.nodes[20]]):  # That one has been reimaged.
+        for node in self.nodes[:20] + self.nodes[21:]:  # The other has been reimaged.
             self.assertEqual(node.status()["log"]["lost"], [], node.folder)
         self.assertEqual(self.launches.read_text().split()[::2], [sent[seq] for seq in sorted(sent)])
 
