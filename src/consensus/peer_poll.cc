@@ -82,10 +82,7 @@ void PeerPoll::hear(const Poll& poll) {
 // A staged entry may be waiting for two acceptors to learn each other's nonces.
 Time PeerPoll::step(bool wants_answers) {
   const bool waits = wants_answers || log_.find_staged(stream_.next());
-  // The answers would otherwise fill a slow node's links, and leave no room for its entries.
-  const Duration interval =
-      waits ? std::clamp(context_.round_trips.round_trip(), kAskWhileWaiting, kAskWhileIdle)
-            : kAskWhileIdle;
+  const Duration interval = waits ? kAskWhileWaiting : kAskWhileIdle;
   const size_t links_up = std::ranges::count_if(context_.port_status, &PortStatus::up);
   const bool has_new_way = std::exchange(links_up_, links_up) < links_up;
   const bool asks_again = std::exchange(has_news_, false) && wants_answers;
