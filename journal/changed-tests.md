@@ -621,8 +621,9 @@ Each old form was made to fail by the delay that is named, and the new form pass
 
 ## Back-pressure: the two slowest, and restarts
 
-- `KnownIssueOfThoseThatTakeLittleOverHalf` was expected to fail, but the promise leaves those two nodes out. With the same load it is now a plain test that only they lose anything, and say so. `TwoAtTheDeclaredRate` demands no loss of the same nodes once the site declares a rate that they take.
+- `KnownIssueOfThoseThatTakeLittleOverHalf` was expected to fail, but the promise leaves those two nodes out. With the same load it is now a plain test that only they lose anything, and say so. `TwoAtTheDeclaredRate` demands no loss of the same nodes once the site declares a rate that they take. That rate is a third of the six slow nodes' links, and theirs carry 51%.
 - `KnownIssueOfFrequentRestarts` is now the plain test `FrequentRestarts`, and also demands half of the declared rate.
+- `HighGuarantee.NorToThreeThatStandStill` demanded a guarantee of 1 MB a second beside nodes that have just stopped. Those look just like nodes that advance in bursts, which would then lose messages. `UsualGuarantee` demands 200 KB a second there, and `GivesWayToThreeThatAdvanceInBursts` demands no loss.
 - `TwoSpeeds.ButThreeOfThemStillSetThePace` plays the case that its neighbour had before it was changed, and demands what is promised now.
 
 ## A second reading, from b9138fe2

@@ -181,3 +181,18 @@ Both failed, on a third set of machines, and neither lost a message.
 - **Later compaction cut the reads from 41 to 8 MB/s, but only until the packs had filled the shared disks,** which ended 97% full in place of 78%. So a run of 60 s flatters it. The trouble began long before that, so we kept it.
 - **The empty machine caught up in 17 s in place of 29, and the publishers waited a third as long.** A starved machine was up to 9 s behind meanwhile, so the remaining wait may be for either. The empty nodes still skipped 2,408 times.
 - **`apply` on the starved machine had not acted on its last 125 and 104 messages,** 20 s after the drain. We gave the machines back before we saw that, and have not its log. It waits for each value to settle, one at a time, and its slowest 1% took 18 to 60 s in every run with state. That points to slowness, but does not rule out a hang.
+
+## Were those waits needed?
+
+We went back to the two reports in which publishers waited longest. They count, for each second, the messages that reached their last node.
+
+| | [100 s at e63b880c](../bench/fleet/reports/site-long.json) | [45 s at 723bb64e](../bench/fleet/reports/site-trial-1.json) |
+|---|--:|--:|
+| messages a second that reached the last node, while it was slowest | 133, in seconds 30 to 64 | 190, in seconds 0 to 19 |
+| and in five good seconds, later | 10,495 | 4,097 |
+| MB/s received by the slowest machine; by the quickest 90% | 12.9; 9.3 | 15.6; 7.2 |
+| its nodes waited for a core, % | 45 | 55 |
+
+- **The wait was not too early.** In the long run 52,000 messages reached their last node in seconds 70 to 74. That is 17 s of the load, and the report gives the logs 18.5 s. If most of those were a backlog, a much later wait would have been a gap.
+- **Nor does it seem too hard.** The last node took under a tenth of the load for half a minute, and still had that backlog afterwards.
+- **The slow nodes did not use the wait.** A node that can take 10,000 a second took 133, while its machine received more bytes than the quick ones. A lack of cores alone does not explain that, unless the stolen share swung as widely. We have no statuses from then, and have not reproduced it. [Simulated nodes on very slow links](bugs/slow-links-fill-with-control-frames.md) stall too, but we do not know that the cause is the same.

@@ -50,4 +50,6 @@ So little was deleted. The guesses for a restart and for a lull can go when leve
 
 Later work closed [frequent restarts](bugs/each-start-brought-new-credit.md), [the guaranteed rates](bugs/guarantees-outran-slow-nodes.md), [the limit on age](bugs/age-overtook-a-slow-node.md) and [large values at a restart](bugs/restart-let-waiting-values-pass.md).
 
+A node that returns past retention still skips more than once, and that cannot be ended. It begins at the edge of its neighbours' logs, and is slower than the load while it gets going. So the publishers wait for it, or the neighbours pass `retain_bytes`, or it skips again. The first held 4,096 nodes up for 17 s, and the second gives a liar the disk. [A margin](patches/skip-margin.patch) only joins the skips into a larger one. The count also overstates the harm: 32 empty nodes and 40 sources make 1,280 skips at the least, and the run had 2,408.
+
 Two nodes below the declared rate can still lose messages, as [before](overload-loses-nothing.md#what-is-left). A rack that returns past retention and is slower than the load skips until the controllers wait for it, and a controller does so only once its log has turned over since its own start. A liar on the only path of a slow node's reports can hide it, beside a plane that is off.

@@ -14,6 +14,6 @@ We did not let a hold pass `retain_bytes`, as a trial had. That would give a lia
 
 **Cost.** Entries outlive `retain_age_s` beside a slow neighbour, and beside a liar until `retain_bytes` is full, or half of the disk if there is no such limit. A liar could have kept them itself anyway. Nothing expires in the first 3 s after a start. A value that is served late stays for one more age.
 
-**What is left.** In simulations whose links fell at once to 72 KB a second, blocks of nodes decided nothing for over 20 s, and so stood still for longer than retention.
+**What is left.** Nodes whose links are [full of control frames](slow-links-fill-with-control-frames.md) stand still, and no hold waits for those.
 
 **Test.** `LimitOnAge`, and the seeds from 1000 on, in which nodes slow down fourfold.

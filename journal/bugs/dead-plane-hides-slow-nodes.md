@@ -16,4 +16,4 @@ A liar on the only path can still drop or delay those reports. So a hidden node 
 
 **Cost.** While a node is hidden, each report takes a hash and a MAC. Nodes of 0.2.0 pass the question on and send no MAC, so they are waited for only above the declared rate.
 
-**Test.** tests/sim/hidden_plane_test.cc.
+**Test.** tests/sim/hidden_plane_test.cc. The case of the liar, which is past the fault budget, is expected to fail there.

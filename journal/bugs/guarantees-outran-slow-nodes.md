@@ -10,8 +10,10 @@
 
 We first thought of letting the guarantee fall to nothing at the edge of retention. Three nodes there would then have stopped every order until they had regained a tenth of the log. Going by the nodes' own figure of retention would have been too late on short logs, since a slow node's report is seconds old.
 
-Our first fix also followed three nodes whose disks were full, and whose pace was nil. Another controller's urgent orders then waited for up to 6 s. Only a node that says that it gets on counts now.
+Our first fix also followed three nodes whose disks were full, and whose pace was nil. Another controller's urgent orders then waited for up to 6 s. Our second left out every node that had not advanced for 2 s, and so missed those that advance in bursts. A node now counts with the pace at which it last advanced.
 
 **Cost.** Beside three such nodes a controller gets less than its guarantee. With 40 controllers and a pace of 2 MB a second, each is sure of 17 KB a second.
 
-**Test.** `HighGuarantee`, and the seeds of `sim --slow-nodes` from 1000 on.
+**What is left.** With syncs of 5 s, three simulated nodes had gaps all the same, while publishers sent 3 MB a second. We did not trace it. By reading, a new segment takes several syncs, so they decide nothing for over 10 s and are given up. With syncs of 2 s they lose nothing.
+
+**Test.** `HighGuarantee`, `UsualGuarantee`, and the seeds of `sim --slow-nodes` from 1000 on.

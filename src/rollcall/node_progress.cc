@@ -56,7 +56,7 @@ double NodeProgress::usual_window(const Sender& sender) const {
   const PressureOptions& options = sender.options;
   const auto window = double(options.window_bytes);
   if (options.retain_age == 0s) return window;
-  const double shown = pace_ > 0 ? double(pace()) : rate_;
+  const double shown = pace_ > 0 ? double(RetentionReport::bytes_of(pace_)) : rate_;
   const double rate = std::max(shown, double(options.guaranteed_bytes_per_s * options.controllers));
   const double in_time = rate * seconds(options.retain_age) * kPartOfRetainAge;
   return std::min(window, std::max<double>(in_time, kMaxDataBytes));
@@ -177,7 +177,8 @@ void NodeProgress::take_report(const Sender& sender, const Position& report) {
     } else if (has_advanced && was_heard) {
       is_given_up_ = false;
     }
-  } else if (has_advanced || gets_on_ || is_left_behind || decided >= round.committed) {
+  } else if (has_advanced || (retention && retention->has(RetentionReport::kGetsOn)) ||
+             is_left_behind || decided >= round.committed) {
     waited_s_ = 0;
     is_given_up_ = false;
   }
@@ -185,7 +186,8 @@ void NodeProgress::take_report(const Sender& sender, const Position& report) {
 
 void NodeProgress::note_pace(const RetentionReport& report) {
   pace_ = std::max<uint8_t>(report.pace, 1);
-  gets_on_ = report.has(RetentionReport::kGetsOn);
+  if (report.has(RetentionReport::kGetsOn)) capacity_ = pace_;
+  if (report.used == 0 && report.backlog == 0) capacity_ = 0;
 }
 
 // What it lacks from before this controller's start it may go on lacking, but no more. The sizes of

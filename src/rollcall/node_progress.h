@@ -75,8 +75,9 @@ class NodeProgress {
   Seq decided() const { return decided_; }
   float lag() const { return lag_; }
   float rate() const { return rate_; }
-  // What it says that it takes in a second, or 0 below level 4.
-  uint64_t pace() const { return pace_ > 0 ? RetentionReport::bytes_of(pace_) : 0; }
+  // What it took in a second when it last said that it was working off a backlog, or else 0. One
+  // that advances in bursts thus keeps its figure in between.
+  uint64_t capacity() const { return capacity_ > 0 ? RetentionReport::bytes_of(capacity_) : 0; }
   bool has_reported() const { return round_ != 0; }
   // Its first report is yet to come, and it is not known to be off.
   bool is_awaited(const Sender& sender) const;
@@ -90,7 +91,6 @@ class NodeProgress {
     return catch_up_window_ > float(sender.options.window_bytes);
   }
   float catch_up_window() const { return catch_up_window_; }
-  bool gets_on() const { return gets_on_; }
   bool is_in_grace() const { return grace_s_ > 0; }
   bool is_within_retention(const Sender& sender) const;
 
@@ -130,7 +130,8 @@ class NodeProgress {
   float grace_s_ = 0;  // what is left of kGraceS
   // What each message counts for that it lacks from before the controller's start.
   uint16_t earlier_message_bytes_ = 0;
-  uint8_t pace_ = 0;            // as in its RetentionReport, or 0
+  uint8_t pace_ = 0;  // These two are sizes as in its RetentionReport, or 0.
+  uint8_t capacity_ = 0;
   bool lags_ : 1 = false;       // by more than the time that entries take to travel
   bool lacks_any_ : 1 = false;  // It lags, or says that it does on another stream.
   bool is_silent_ : 1 = false;  // The last round brought no news of it.
@@ -139,7 +140,6 @@ class NodeProgress {
   // only while it has itself said that it lags.
   bool is_hidden_ : 1 = false;
   bool is_given_up_ : 1 = false;
-  bool gets_on_ : 1 = false;              // by its own last word
   bool is_slow_ : 1 = false;              // It has used half of the usual window.
   bool lagged_before_start_ : 1 = false;  // by its last report to an earlier run
   uint8_t untold_ : 4 = 0;                // a bit for each GivenUp

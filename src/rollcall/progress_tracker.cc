@@ -146,12 +146,14 @@ ProgressTracker::Cluster ProgressTracker::measure_cluster(bool is_floor_in_force
   return cluster;
 }
 
-// A node that stands still has no pace to keep to, and must not block urgent orders.
+// The pace of a node that has just stopped falls to nothing, which would block urgent orders. So it
+// goes by what each took while it advanced.
 double ProgressTracker::bearable_rate(const std::function<bool(NodeId)>& is_at_risk) const {
   std::vector<uint64_t> paces;
   for (NodeId id; id.value < nodes_.size(); ++id) {
     const NodeProgress& node = nodes_[id.value];
-    if (!node.is_given_up() && node.gets_on() && is_at_risk(id)) paces.push_back(node.pace());
+    if (!node.is_given_up() && node.capacity() > 0 && is_at_risk(id))
+      paces.push_back(node.capacity());
   }
   const PressureOptions& options = sender_.options;
   if (paces.size() <= options.fault_budget) return kNoLimit;

@@ -315,7 +315,7 @@ class TwoAtTheDeclaredRate : public TwoSlowerStill {
 
 TEST_F(TwoAtTheDeclaredRate, LoseNothingThoughTheyTakeLittleOverHalf) {
   slow_down_two_to(kSlowBytesPerS * 51 / 100);
-  offer(60s);
+  offer(120s);
   expect_no_loss(kSlowBytesPerS / 3);
 }
 

@@ -1,8 +1,9 @@
 // A controller's own troubles, and its guaranteed rate, must cost three slow nodes nothing. Nor may
 // the limit on age. All times are simulated.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
-#include "lab/sim/world.h"
+#include "lab/sim/campaigns.h"
 
 namespace toruscast::lab::waiting_test {
 namespace {
@@ -100,11 +101,28 @@ TEST_F(HighGuarantee, ButNotToTwo) {
   EXPECT_GT(offer(6s, 60ms), 98 * kMessageBytes);
 }
 
-TEST_F(HighGuarantee, NorToThreeThatStandStill) {
-  offer(1s, 60ms);
+TEST_F(HighGuarantee, GivesWayToThreeThatAdvanceInBursts) {
+  for (const NodeId node : kThree) world.machine(node).set_extra_sync_time(2s);
+  offer(50s);
+  expect_no_loss();
+}
+
+class UsualGuarantee : public Waiting {
+ protected:
+  UsualGuarantee() : Waiting({.segment_bytes = 512 * KiB, .retain_bytes = 8 * MiB}, 200'000) {}
+};
+
+TEST_F(UsualGuarantee, FlowsBesideThreeNodesThatStandStill) {
+  offer(1s);
   for (const NodeId node : kThree) world.machine(node).set_extra_sync_time(1h);
-  offer(4s);
-  EXPECT_GT(offer(4s), 4 * 900'000u);
+  offer(5s);
+  EXPECT_GE(offer(4s), 4 * 180'000u);
+}
+
+// See journal/bugs/slow-links-fill-with-control-frames.md.
+TEST(KnownIssueOfControlFrames, NodesWithVerySlowLinksAdvanceBesideControllersThatRestart) {
+  const Outcome outcome = run_slow_nodes(1035);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.violation, ""), "have gaps in their logs");
 }
 
 // It logs its own next messages before all that it has missed, and so trims them much too soon.
