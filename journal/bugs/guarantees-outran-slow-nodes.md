@@ -14,6 +14,6 @@ Our first fix also followed three nodes whose disks were full, and whose pace wa
 
 **Cost.** Beside three such nodes a controller gets less than its guarantee. With 40 controllers and a pace of 2 MB a second, each is sure of 17 KB a second.
 
-**What is left.** With syncs of 5 s, three simulated nodes had gaps all the same, while publishers sent 3 MB a second. We did not trace it. By reading, a new segment takes several syncs, so they decide nothing for over 10 s and are given up. With syncs of 2 s they lose nothing.
+**What is left.** With syncs of 5 s, three simulated nodes had gaps all the same, while publishers sent 3 MB a second. We did not trace it. By reading, a new segment takes several syncs, so they decide nothing for over 10 s and are given up. With syncs of 2 s they lose nothing. `KnownIssueOfThreeWhoseSyncsTakeFiveSeconds` is expected to fail.
 
 **Test.** `HighGuarantee`, `UsualGuarantee`, and the seeds of `sim --slow-nodes` from 1000 on.

@@ -13,4 +13,4 @@ From level 4 on a node says whether it has been at work ever since it last had e
 
 **Cost.** Three lagging nodes that keep their links up and never answer hold the publishers for a minute. That takes more faults than the budget.
 
-**Test.** `Waiting` and `ControllerThatWasCutOff`.
+**Test.** `ControllerThatWasCutOff` and `Waiting.GoesOnWhileTheReportsOfConnectedNodesAreHeldUp` fail without the fix. `Waiting.GoesOnAfterTheControllerWasPaused` passes without it too, so only the finder's script has shown the pause.

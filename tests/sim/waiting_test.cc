@@ -107,6 +107,13 @@ TEST_F(HighGuarantee, GivesWayToThreeThatAdvanceInBursts) {
   expect_no_loss();
 }
 
+// See "What is left" in journal/bugs/guarantees-outran-slow-nodes.md.
+TEST_F(HighGuarantee, KnownIssueOfThreeWhoseSyncsTakeFiveSeconds) {
+  for (const NodeId node : kThree) world.machine(node).set_extra_sync_time(5s);
+  offer(50s);
+  EXPECT_NONFATAL_FAILURE(expect_no_loss(), "has seq");
+}
+
 class UsualGuarantee : public Waiting {
  protected:
   UsualGuarantee() : Waiting({.segment_bytes = 512 * KiB, .retain_bytes = 8 * MiB}, 200'000) {}
