@@ -245,6 +245,7 @@ The journal has one page for each decision, with the problem, the options and th
 | [races-in-tests](races-in-tests.md) | The kinds of race that made cluster tests fail by chance, and how each was found | Record. |
 | [continuous-integration](continuous-integration.md) | Markers for the planted bugs, the quick tests and ThreadSanitizer | Stands. |
 | [changed-tests](changed-tests.md) | Which tests have changed, and whether they are as strict | Record. |
+| [checking-the-round-of-alarms](checking-the-round-of-alarms.md) | What was run on the fixes of hangs, alarms and full disks, and the leads that are left | Stands. |
 | [what-the-check-had-missed](what-the-check-had-missed.md) | Why the independent check passed 0.4.0, and what now fails on it | Stands. |
 
 ### Measuring, and runs at scale (`lab`, `bench`)
@@ -303,6 +304,8 @@ Each page gives the bug's symptom, cause, fix and test. [Known issues](../docs/k
 - [forged-rank-blocks-a-key](bugs/forged-rank-blocks-a-key.md): A forged rank keeps a successor from changing a key (open).
 - [dead-plane-hides-slow-nodes](bugs/dead-plane-hides-slow-nodes.md): A plane that is off hides slow nodes from back-pressure.
 - [late-write-of-a-cut-off-owner](bugs/late-write-of-a-cut-off-owner.md): The late write of an owner that was cut off took an approved value out of force.
+- [slow-links-fill-with-control-frames](bugs/slow-links-fill-with-control-frames.md): Very slow links fill with control frames (open).
+- [guarantees-outran-slow-nodes](bugs/guarantees-outran-slow-nodes.md): The guaranteed rates alone outran slow nodes.
 
 ### Fixed as far as any rule can
 
@@ -413,7 +416,6 @@ What is left of these is among [the limits](../docs/limits.md#what-no-node-can-k
 - [very-slow-links-wasted](bugs/very-slow-links-wasted.md): Behind very slow links, a node wasted most of them beside three controllers, and fell past retention
 - [age-overtook-a-slow-node](bugs/age-overtook-a-slow-node.md): The limit on age overtook nodes that were advancing.
 - [each-start-brought-new-credit](bugs/each-start-brought-new-credit.md): Each start of a controller brought new credit.
-- [guarantees-outran-slow-nodes](bugs/guarantees-outran-slow-nodes.md): The guaranteed rates alone outran slow nodes.
 - [paused-controller-blamed-the-nodes](bugs/paused-controller-blamed-the-nodes.md): A controller that was paused blamed the nodes for its own silence.
 - [restart-let-waiting-values-pass](bugs/restart-let-waiting-values-pass.md): A restart let every large value pass that was waiting.
 - [bare-connections-kept-the-daemon-busy](bugs/bare-connections-kept-the-daemon-busy.md): Bare connections to the link port kept the daemon busy.

@@ -36,7 +36,7 @@ The runs used that release's daemons, Python client and `scripted_client`, on a 
 ## What did not work
 
 - The two episodes with a controller that is cut off first held on 0.4.0, because of the steady load. More load is not always the harder case.
-- `waiting_jobs` also restarts the daemon under a running job that another waits for. That job was not lost on 0.4.0, although a tester's script has lost it. Why was not traced.
+- `waiting_jobs` also restarts the daemon under a running job that another waits for. That job was not lost on 0.4.0, although another model's script has lost it. Why was not traced.
 - `owner_is_revoked` holds on 0.4.0 too. It closes a gap in the check, and shows no bug.
 - `exact_bytes` first flagged a sound run, for a deletion that no client had sent. An owner that took its topic back had deleted a key that only its own unanswered write had set. The suite now allows that deletion for the keys of *unknown* writes. If it removes an acknowledged value, `acknowledged_values_stand` still fails.
 - `settling_takes_a_quorum` blamed a controller that was cut off for the other controller's acknowledgement of the same order. It now counts only the acknowledgements of the controllers inside the cut.
